@@ -17,19 +17,21 @@ and its links count as slow. The damping of NW3 is per link, and each time it wa
 ## Fix
 
 The root counts such epochs. From the fourth on, the previous epoch must be 8 s old while a step is slow, and that doubles up to 64 s. The end of the slow step ends the wait.
-A step's outcome resets the count, as does an epoch that is unchanged for a minute. Evictions, joins, lost links and drains do not wait.
+An epoch that is unchanged for a minute resets the count. Evictions, joins, lost links and drains do not wait.
 
 ## Failed attempts
 
 Never restarting a slow step for a link's rate was rejected unbuilt: the restart is what moves its tokens off a link that has all but stopped.
 
-At first, outcomes did not reset the count. With another link of 4x4x4 slowed to 20% every 1.5 s, steps of 6.2-6.8 s then took up to 11.8 s.
+Resetting the count at each outcome was undone after its retest: with another link slowed every 1.5 s, 6 of 14 two-call steps timed out, against 2 of 18 without the reset.
+A reset at commits alone gave 2 of 8.
 
 ## Cost
 
-After three such epochs without an outcome, a further slow link stays in the control paths for up to 4 s, or 64 s during a slow step. A new root starts counting anew.
-A step of over 64 s, or one beside a job whose steps end, can still be restarted repeatedly.
+With another link of 4x4x4 slowed to 20% every 1.5 s, steps of 6.2-6.8 s take up to 11.8 s.
+After three such epochs, a further slow link stays in the control paths for up to 4 s, or 64 s during a slow step. A new root starts counting anew.
+A step of over 64 s can still be restarted repeatedly.
 
 ## Test
 
-`RateEpochTest`. The cause was read from the logs and the code; later runs on real processes did not repeat these epochs.
+`RateEpochTest`. The cause was read from the logs and the code; later runs on 1,000 processes did not repeat these epochs.

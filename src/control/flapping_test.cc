@@ -181,12 +181,6 @@ TEST_F(RateEpochTest, BeginsAtTheEndOfTheSlowCall) {
   EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
 }
 
-TEST_F(RateEpochTest, BackoffEndsWithACommit) {
-  due_entries = {CallDecided{{.call = {1, 0}, .epoch = GetRecord().epoch}}};
-  RunFor(300ms);
-  EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
-}
-
 TEST_F(RateEpochTest, BackoffDelaysNeitherAnEvictionNorAJoin) {
   StopMachine(30);
   RunFor(1s);

@@ -144,13 +144,13 @@ void EpochScheduler::UpdateBackoff(bool has_live_client, bool has_slow_call,
   const int exponent = std::min(rate_epoch_count_ - kImmediateRateEpochCount, kMaxBackoffExponent);
   if (!has_only_rate_changes_ || !has_live_client || exponent <= 0) return;
   // Under overload, the report of a slow call can take longer than kSlowCallDelay.
-  const bool has_slow_step = has_slow_call || has_step_in_flight;
+  const bool has_slow_step = has_slow_call || (has_step_in_flight && !has_commit_);
   backoff_end_time_ =
       begin_time_ + kSlowCallDelay * (has_slow_step ? 1U << static_cast<unsigned>(exponent) : 1U);
 }
 
 void EpochScheduler::HandleCommit(Time now) {
-  rate_epoch_count_ = 0;
+  has_commit_ = true;
   if (now >= std::max(idle_time_, stable_join_time_)) busy_time_ = now;
 }
 

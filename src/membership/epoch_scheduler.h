@@ -29,8 +29,8 @@ class EpochScheduler {
     return now < stable_join_time_ &&
            (has_slow_call || now - kSlowCallDelay < first_difference_time_);
   }
-  // A rate epoch changes only which links are slow. Returns their number since the last commit or
-  // stable epoch, including the next epoch if it begins at `now`.
+  // A rate epoch changes only which links are slow. Returns their number since the last stable
+  // epoch, including the next epoch if it begins at `now`.
   [[nodiscard]] int CountRateEpochs(Time now) const;
   // Each epoch restarts the steps in flight, so repeated rate epochs back off while a step is slow.
   // Must precede IsEpochDue.
@@ -62,6 +62,7 @@ class EpochScheduler {
   Time stable_join_time_{};  // Before it, no step in flight is restarted for a join.
   bool is_requested_ = false;
   bool has_only_rate_changes_ = false;
+  bool has_commit_ = false;
   int rate_epoch_count_;
   Time begin_time_;
   Time backoff_end_time_{};
