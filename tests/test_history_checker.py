@@ -249,6 +249,17 @@ def test_loss_of_all_ranks_of_a_client_explains_only_a_join(recorded_history, re
     assert ("availability" in list_promises(history)) == (reason != "JOIN")
 
 
+def refuse_expert_of_crashed_machine(history):
+    history.header.is_rebalancing = True
+    call = history.get_events(Call)[0]
+    inputs = generate_inputs(history.header, call)
+    expert_ids = inputs.tokens.expert_ids[inputs.token_indexes]
+    for result in call.results:
+        result.refused_experts = encode_array(expert_ids[inputs.get_token_slice(result.rank)] == 0)
+    history.events = [call, Episode("crash", call.start, call.end, affected_machines=[0])]
+    return call
+
+
 @pytest.mark.parametrize(
     ("changes", "expected_promises"),
     [
@@ -266,19 +277,23 @@ def test_refusals_with_the_rebalancer_must_fit_a_placement_of_the_call(
 ):
     """Each change has a time, as a fraction of the call, and the host of the refused expert."""
     history = copy.deepcopy(recorded_history)
-    history.header.is_rebalancing = True
-    call = history.get_events(Call)[0]
-    inputs = generate_inputs(history.header, call)
-    expert_ids = inputs.tokens.expert_ids[inputs.token_indexes]
-    for result in call.results:
-        result.refused_experts = encode_array(expert_ids[inputs.get_token_slice(result.rank)] == 0)
-    history.events = [call, Episode("crash", call.start, call.end, affected_machines=[0])]
+    call = refuse_expert_of_crashed_machine(history)
     for index, (fraction, host) in enumerate(changes):
         placement = [np.roll([0, 1, 2, 3, -1, -1, -1, -1], host).tolist()]
         start_times = [call.start + fraction * (call.end - call.start)] * 8
         # An abandoned change skips a version.
         history.events.append(InstalledPlacement(2 * index, placement, start_times))
     assert list_promises(history) & {"P3", "record"} == expected_promises
+
+
+def test_healthy_rank_may_not_refuse_by_a_long_replaced_placement(recorded_history):
+    history = copy.deepcopy(recorded_history)
+    call = refuse_expert_of_crashed_machine(history)
+    for version, start_time in enumerate([call.start - 70, call.start - 60]):
+        placement = [np.roll([0, 1, 2, 3, -1, -1, -1, -1], version).tolist()]
+        history.events.append(InstalledPlacement(version, placement, [start_time] * 8))
+    history.events[-1].start_times[call.results[-1].rank] = None
+    assert "P3" in list_promises(history)
 
 
 def test_promises_hold_with_the_rebalancer(hulmesh_path, tmp_path):

@@ -14,7 +14,7 @@ The previous episode had flapped the same link, so it was still held down, as do
 
 ## Fix
 
-The episode `drain` waits for the link's return before it slows it. The rule P6 is unchanged.
+The episode `drain` waits for the link's return before it slows it, if an earlier episode has affected one of its ends. The rule P6 is unchanged.
 
 ## Cost
 

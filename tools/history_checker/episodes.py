@@ -31,6 +31,7 @@ ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
 def select_link(recorder: Recorder, episode: Episode) -> Link:
     machine = recorder.select_target(episode)
     episode.affected_machines.clear()  # The loss of one link evicts nobody.
+    recorder.faulted_machines.add(machine)
     return recorder.random.choice(recorder.torus.list_boundary_links([machine]))
 
 
@@ -191,14 +192,16 @@ def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
 
 def run_drain(recorder: Recorder, episode: Episode) -> None:
     """Slows a link to 10% and samples its load two steps later, and repeatedly after that."""
+    faulted_machines = set(recorder.faulted_machines)
     link = select_link(recorder, episode)
-    recorder.wait_for_status(
-        "the link's return",
-        lambda status: all(
-            (each["machine"], each["direction"]) != link for each in status["down_links"]
-        ),
-        HOLD_DOWN_TIMEOUT_SECONDS,
-    )
+    if faulted_machines & {link[0], recorder.torus.get_neighbor(link)}:
+        recorder.wait_for_status(
+            "the link's return",
+            lambda status: all(
+                (each["machine"], each["direction"]) != link for each in status["down_links"]
+            ),
+            HOLD_DOWN_TIMEOUT_SECONDS,
+        )
     recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
     recorder.cluster.inject_link_faults("slow_link", [link], "--fraction", "0.1")
     for _ in range(DRAIN_SAMPLE_COUNT):

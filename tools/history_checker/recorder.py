@@ -44,6 +44,7 @@ class Recorder:
         self.writer = pool.writer
         self.random = random.Random(self.header.seed)
         self.torus = cluster.torus
+        self.faulted_machines: set[int] = set()  # Their links may be held down.
 
     def record_status(self) -> dict[str, Any]:
         document = self.cluster.get_status()
@@ -152,6 +153,7 @@ class Recorder:
             yield episode
         finally:
             episode.end = time.monotonic()
+            self.faulted_machines.update(episode.affected_machines, episode.affected_ranks)
             self.writer.append_event(episode)
 
     def _connect_to_node(self, node: int) -> hulmesh.Client:

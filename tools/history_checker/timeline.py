@@ -6,6 +6,8 @@ from .history import Episode, History, InstalledPlacement, Outage, PlacementChan
 
 # A peer's silence just before a fault is removed can still cause an eviction this much later.
 EVICTION_DELAY_SECONDS = 1.5
+# How much later than another a healthy machine may learn of a new placement.
+PLACEMENT_DELAY_SECONDS = 1.5
 # How long before or after a status sample an external fault may take effect.
 EXTERNAL_FAULT_MARGIN_SECONDS = 5.0
 
@@ -76,11 +78,15 @@ class Timeline:
         start_versions = dict.fromkeys(ranks, 0)
         # Of any machine, since a killed one may not have written its last lines.
         end_version = 0
+        stale_ranks = self.find_affected_ranks(start - PLACEMENT_DELAY_SECONDS, end)
         for item in self._installed_placements:
             for machine, start_time in enumerate(item.start_times):
                 if start_time is None or start_time > end:
                     continue
                 end_version = max(end_version, item.version)
+                if start_time <= start - PLACEMENT_DELAY_SECONDS:
+                    for rank in ranks - stale_ranks:
+                        start_versions[rank] = max(start_versions[rank], item.version)
                 if start_time <= start and machine in ranks:
                     start_versions[machine] = max(start_versions[machine], item.version)
         versions = range(min(start_versions.values()), end_version + 1)
