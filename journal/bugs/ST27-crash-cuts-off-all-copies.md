@@ -14,7 +14,7 @@ A rank's holders were its machine and the nearest other one, which is the articu
 
 ## Fix
 
-`FindCrashDomains` groups the machines that one crash removes from the part that continues, and a result's first two holders are in different groups
+Crash domains (since ST39, the list of `ListContinuingParts`) group the machines that one crash removes from the part that continues, and a result's first two holders are in different groups
 if any can be. The middle of an odd line holds no copies, since either half may continue. Racks and hosts keep their priority.
 
 ## Cost

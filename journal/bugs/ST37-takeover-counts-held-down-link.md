@@ -27,8 +27,8 @@ that returns after the crash.
 ## Cost
 
 While the link or machine is out, backups gather in those parts. With several links or machines out, the unions may share no part.
-Two copies cannot cover all sides then, and the second goes to the parts that most unions contain.
+Two copies cannot cover all sides then: see ST40.
 
 ## Test
 
-`test_crash_beside_a_link_that_is_held_down_cuts_off_no_result` and `CrashDomainsTest.PartThatContinuesOverAnOmittedLinkOrMachineHasOneOfAnyTwoDomains`.
+`test_crash_beside_a_link_that_is_held_down_cuts_off_no_result` and `RandomGraphTest.BackupSurvivesAnyCrashWhileOneLinkOrMachineIsOut`.

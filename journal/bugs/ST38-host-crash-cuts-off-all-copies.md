@@ -14,7 +14,7 @@ The crash domains of ST27 covered only the crash of one machine. The second copy
 
 ## Fix
 
-`AddGroupCrashes` refines those domains, so that each largest part that the crash of a host or rack leaves has one of any two. Where the disks or a drain rule that out,
+Each largest part that the crash of a host or rack leaves gets a copy (`ListPartsAfterGroupCrashes`). Where the disks or a drain rule that out,
 the domains for one machine still apply.
 
 ## Cost
@@ -22,7 +22,7 @@ the domains for one machine still apply.
 On a line of hosts, backups travel farther, and the middle host of an odd line holds none. The loss of one host of a ring makes repairs move more results. While the only other
 domain has slow or full disks, results count as under-replicated. Each node searches the graph twice in each epoch for each host and rack with several machines.
 
-A host whose crash leaves three or more parts is covered only if the largest one continues, or one of the first two of equal size.
+For a host whose crash leaves three or more parts, see ST40.
 
 ## Test
 

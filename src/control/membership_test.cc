@@ -349,9 +349,8 @@ TEST(MembershipTieTest, PreferredOneOfThreeEqualBranchesContinues) {
     const MachineId leaf = FindPreferredPart(topology, members).ToVector().at(0);
     EXPECT_TRUE(cluster.machines[leaf]->state.IsServing()) << rotation;
     EXPECT_THAT(cluster.machines[leaf]->state.view.members.ToVector(), ElementsAre(leaf));
-    const std::vector<MachineId> domains = FindCrashDomains(topology, members);
-    EXPECT_EQ(std::ranges::count(domains, leaf), 1);
-    EXPECT_EQ(std::ranges::count(domains, 3), 3);
+    EXPECT_THAT(ListContinuingParts(topology, members),
+                ElementsAre(cluster.machines[leaf]->state.view.members));
   }
 }
 

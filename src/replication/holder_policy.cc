@@ -1,6 +1,7 @@
 #include "replication/holder_policy.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <tuple>
@@ -14,13 +15,28 @@ constexpr int kHostLevel = 1;
 // Of one host. A longer search would mostly delay the refusal.
 constexpr int kMaxFullDiskCount = 8;
 
+bool HasCopy(const MachineSet& part, std::span<const MachineId> holders) {
+  return std::ranges::any_of(holders, [&](MachineId holder) { return part.Contains(holder); });
+}
+
+std::vector<MachineSet> ListPartsAfterAnyCrash(const ClusterConfig& config,
+                                               const MachineSet& members,
+                                               const LinkPredicate& is_down) {
+  std::vector<MachineSet> parts = ListContinuingParts(config.topology, members, is_down);
+  for (const auto* group_indexes : {&config.host_indexes, &config.rack_indexes}) {
+    std::ranges::move(ListPartsAfterGroupCrashes(config.topology, members, is_down, *group_indexes),
+                      std::back_inserter(parts));
+  }
+  return parts;
+}
+
 }  // namespace
 
 HolderPolicy::HolderPolicy(const ClusterConfig& config)
     : config_(config),
       configured_counts_(CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())),
       has_articulation_point_(
-          !FindCrashDomains(config.topology, MachineSet::MakeFull(config.GetMachineCount()))
+          !ListContinuingParts(config.topology, MachineSet::MakeFull(config.GetMachineCount()))
                .empty()) {}
 
 void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained,
@@ -28,12 +44,9 @@ void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drain
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());
-  crash_domains_.fill(FindCrashDomains(config_.topology, members, is_down));
-  for (const auto* group_indexes : {&config_.host_indexes, &config_.rack_indexes}) {
-    crash_domains_[0] = AddGroupCrashes(config_.topology, members, is_down, *group_indexes,
-                                        std::move(crash_domains_[0]));
-  }
-  crash_domain_counts_ = CountCrashDomains(members_.ToVector());
+  if (config_.copy_count == 1) return;
+  continuing_parts_ = ListPartsAfterAnyCrash(config_, members, is_down);
+  required_part_count_ = CountPartsWithCopy(members_.ToVector());
 }
 
 bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
@@ -45,18 +58,14 @@ bool HolderPolicy::IsSufficient(std::span<const MachineId> all_holders) const {
 }
 
 bool HolderPolicy::LacksCrashDomain(std::span<const MachineId> holders) const {
-  const CrashDomainCounts counts = CountCrashDomains(RemoveExcluded(holders));
-  for (int level = 0; level < kCrashLevelCount; ++level) {
-    if (crash_domain_counts_[level] > 1 && counts[level] < 2) return true;
-  }
-  return false;
+  return CountPartsWithCopy(RemoveExcluded(holders)) < required_part_count_;
 }
 
 bool HolderPolicy::AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const {
   std::vector<MachineId> machines = RemoveExcluded(holders);
-  const CrashDomainCounts previous_counts = CountCrashDomains(machines);
+  const int previous_count = CountPartsWithCopy(machines);
   machines.push_back(machine);
-  return CountCrashDomains(machines) != previous_counts;
+  return CountPartsWithCopy(machines) > previous_count;
 }
 
 std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> holders,
@@ -67,31 +76,25 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
   // A crash domain that exists only during a fault waits for a fast disk.
   const bool prefers_crash_domain = accepts_slow_disk && has_articulation_point_;
   if (IsSufficient(holders)) accepts_slow_disk = prefers_crash_domain;
-  // The first holder must leave a second one that differs in both its host and its crash domain.
-  for (const bool needs_partner : {true, false}) {
-    if (config_.copy_count == 1 || (needs_partner && !holders.empty())) continue;
-    for (const std::vector<MachineId>& crash_domains : crash_domains_) {
-      if (crash_domains.empty()) continue;
-      std::set<MachineId> domains{kNoMachine};
-      for (const MachineId holder : RemoveExcluded(holders)) domains.insert(crash_domains[holder]);
-      const auto is_in_new_domain = [&](MachineId machine) {
-        return domains.size() > 2 || !domains.contains(crash_domains[machine]);
-      };
-      const auto is_allowed = [&](MachineId machine) {
-        const auto is_apart = [&](MachineId other) {
-          return is_in_new_domain(other) && crash_domains[other] != crash_domains[machine];
-        };
-        return is_in_new_domain(machine) &&
-               (!needs_partner || FindCandidate({&machine, 1}, all_candidates, is_apart));
-      };
-      // Only the crash of a machine is a reason to wait for a slow disk.
-      if (const auto holder = SelectByDisks(
-              holders, first_candidates, all_candidates, disks,
-              prefers_crash_domain && &crash_domains == &crash_domains_.back(), is_allowed)) {
-        return holder;
-      }
-    }
+  const std::vector<MachineId> undrained = RemoveExcluded(holders);
+  std::vector<MachineId> planned_holders;
+  std::vector<const MachineSet*> parts;  // Those with one of `planned_holders`.
+  for (const MachineSet& part : continuing_parts_) {
+    parts.push_back(&part);
+    const auto is_in_part = [&](MachineId machine) { return part.Contains(machine); };
+    const auto update_plan = [&](bool uses_slow_disk) {
+      if (!SelectByDisks({}, {}, all_candidates, disks, uses_slow_disk, is_in_part)) return false;
+      std::vector<MachineId> machines = CompleteHolders(undrained, parts, first_candidates,
+                                                        all_candidates, disks, uses_slow_disk);
+      if (machines.empty()) return false;
+      planned_holders = std::move(machines);
+      return true;
+    };
+    const bool has_copy = HasCopy(part, undrained) || HasCopy(part, planned_holders) ||
+                          update_plan(false) || (prefers_crash_domain && update_plan(true));
+    if (!has_copy) parts.pop_back();
   }
+  if (!planned_holders.empty()) return planned_holders[undrained.size()];
   return SelectByDisks(holders, first_candidates, all_candidates, disks, accepts_slow_disk,
                        [](MachineId) { return true; });
 }
@@ -102,8 +105,8 @@ std::vector<MachineId> HolderPolicy::ExtractSurplusHolders(MachineId rank,
   // A drained holder still protects a result, but is about to leave.
   const auto measure_redundancy = [&](std::span<const MachineId> machines) {
     const std::vector<MachineId> undrained = RemoveExcluded(machines);
-    return std::tuple(CountDomains(machines), CountCrashDomains(machines), CountDomains(undrained),
-                      CountCrashDomains(undrained));
+    return std::tuple(CountDomains(machines), CountPartsWithCopy(machines), CountDomains(undrained),
+                      CountPartsWithCopy(undrained));
   };
   const auto redundancy = measure_redundancy(holders);
   const std::vector<MachineId> candidates = ListHolderCandidates(config_, rank);
@@ -119,6 +122,46 @@ std::vector<MachineId> HolderPolicy::ExtractSurplusHolders(MachineId rank,
     surplus_holders.push_back(holder);
   }
   return surplus_holders;
+}
+
+std::vector<MachineId> HolderPolicy::CompleteHolders(const std::vector<MachineId>& holders,
+                                                     std::span<const MachineSet* const> parts,
+                                                     std::span<const MachineId> first_candidates,
+                                                     std::span<const MachineId> all_candidates,
+                                                     const DiskConditions& disks,
+                                                     bool accepts_slow_disk) const {
+  const bool is_last_holder = std::ssize(holders) + 1 >= config_.copy_count;
+  MachineSet allowed_machines = members_;
+  for (const MachineSet* part : parts) {
+    if (!is_last_holder || HasCopy(*part, holders)) continue;
+    allowed_machines = allowed_machines & *part;
+    if (allowed_machines.IsEmpty()) return {};
+  }
+  const auto complete_with = [&](MachineId machine) {
+    std::vector<MachineId> machines = holders;
+    machines.push_back(machine);
+    if (is_last_holder) return machines;
+    return CompleteHolders(machines, parts, first_candidates, all_candidates, disks,
+                           accepts_slow_disk);
+  };
+  // Machines in the same parts differ only in their failure domains, of which the other holders
+  // occupy fewer than `copy_count`. That bounds the attempts.
+  const int level = required_counts_[0] < config_.copy_count ? kHostLevel : 0;
+  std::map<std::vector<int>, std::set<int>> failed_domains;
+  const auto is_allowed = [&](MachineId machine) {
+    if (!allowed_machines.Contains(machine)) return false;
+    std::vector<int> key{level == kHostLevel ? GetDomain(0, machine) : 0};
+    for (const MachineSet* part : parts) key.push_back(part->Contains(machine) ? 1 : 0);
+    std::set<int>& domains = failed_domains[key];
+    const int domain = GetDomain(level, machine);
+    if (domains.contains(domain) || std::ssize(domains) == config_.copy_count) return false;
+    if (!complete_with(machine).empty()) return true;
+    domains.insert(domain);
+    return false;
+  };
+  const std::optional<MachineId> holder = SelectByDisks(holders, first_candidates, all_candidates,
+                                                        disks, accepts_slow_disk, is_allowed);
+  return holder ? complete_with(*holder) : std::vector<MachineId>();
 }
 
 std::optional<MachineId> HolderPolicy::SelectByDisks(
@@ -197,17 +240,9 @@ HolderPolicy::DomainCounts HolderPolicy::CountDomains(std::span<const MachineId>
   return counts;
 }
 
-HolderPolicy::CrashDomainCounts HolderPolicy::CountCrashDomains(
-    std::span<const MachineId> machines) const {
-  CrashDomainCounts counts{};
-  for (int level = 0; level < kCrashLevelCount; ++level) {
-    if (crash_domains_[level].empty()) continue;
-    std::set<MachineId> domains;
-    for (const MachineId machine : machines) domains.insert(crash_domains_[level][machine]);
-    domains.erase(kNoMachine);
-    counts[level] = std::min(static_cast<int>(domains.size()), config_.copy_count);
-  }
-  return counts;
+int HolderPolicy::CountPartsWithCopy(std::span<const MachineId> holders) const {
+  return static_cast<int>(std::ranges::count_if(
+      continuing_parts_, [&](const MachineSet& part) { return HasCopy(part, holders); }));
 }
 
 std::optional<int> HolderPolicy::FindDeficientLevel(std::span<const MachineId> holders,

@@ -32,7 +32,8 @@ class HolderPolicy {
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
   // Returns whether one crash could cut off all of `holders`, although the members allow holders
-  // for which it cannot. A step does not wait for that, but a repair follows.
+  // for which it cannot. A step does not wait for that, but a repair follows, which exceeds the
+  // number of copies if necessary.
   [[nodiscard]] bool LacksCrashDomain(std::span<const MachineId> holders) const;
   [[nodiscard]] bool AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const;
   // Returns a further holder, from `first_candidates` or else from `all_candidates`, which begin
@@ -53,10 +54,15 @@ class HolderPolicy {
  private:
   static constexpr int kLevelCount = 3;
   using DomainCounts = std::array<int, kLevelCount>;
-  // For the crash of a machine, host or rack, and for that of a machine alone.
-  static constexpr int kCrashLevelCount = 2;
-  using CrashDomainCounts = std::array<int, kCrashLevelCount>;
 
+  // Returns `holders` with further ones, at least one and up to the number of copies, such that
+  // each of `parts` has one. Returns an empty vector if that is impossible.
+  [[nodiscard]] std::vector<MachineId> CompleteHolders(const std::vector<MachineId>& holders,
+                                                       std::span<const MachineSet* const> parts,
+                                                       std::span<const MachineId> first_candidates,
+                                                       std::span<const MachineId> all_candidates,
+                                                       const DiskConditions& disks,
+                                                       bool accepts_slow_disk) const;
   [[nodiscard]] std::optional<MachineId> SelectByDisks(
       std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
       std::span<const MachineId> all_candidates, const DiskConditions& disks,
@@ -68,8 +74,7 @@ class HolderPolicy {
       const std::function<bool(MachineId)>& is_usable) const;
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
-  // Stops at the number of copies.
-  [[nodiscard]] CrashDomainCounts CountCrashDomains(std::span<const MachineId> machines) const;
+  [[nodiscard]] int CountPartsWithCopy(std::span<const MachineId> holders) const;
   // Returns the highest level at which `holders` have too few domains, or std::nullopt.
   [[nodiscard]] std::optional<int> FindDeficientLevel(std::span<const MachineId> holders,
                                                       const DomainCounts& expected_counts) const;
@@ -77,12 +82,12 @@ class HolderPolicy {
   const ClusterConfig& config_;
   const DomainCounts configured_counts_;
   const bool has_articulation_point_;  // In the graph of all machines.
-  // As of AddGroupCrashes and FindCrashDomains, with the drained members.
-  std::array<std::vector<MachineId>, kCrashLevelCount> crash_domains_;
+  // The parts that may continue after one crash, with their drained members, by priority.
+  std::vector<MachineSet> continuing_parts_;
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};
-  CrashDomainCounts crash_domain_counts_{};  // Of `members_`.
+  int required_part_count_ = 0;  // The continuing parts with one of `members_`.
 };
 
 }  // namespace hulmesh

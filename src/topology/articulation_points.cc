@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <map>
-#include <set>
 #include <span>
 
 namespace hulmesh {
@@ -83,46 +83,48 @@ MachineSet GetSubtree(const SearchTree& tree, MachineId machine) {
 }
 
 // A takeover also uses links and machines that are outside the epoch, such as a held-down link.
-// Returns each union of two or more parts that those could connect after the root's crash, and that
-// is disjoint from `largest_part` and at least as large.
-std::vector<MachineSet> ListCompetingUnions(const Topology& topology, const SearchTree& tree,
-                                            const MachineSet& largest_part) {
-  std::vector<MachineSet> parts;  // Fewer than kPortCount.
-  for (const MachineId machine : tree.order) {
-    if (tree.vertices[machine].parent == tree.order.front() && !largest_part.Contains(machine))
-      parts.push_back(GetSubtree(tree, machine));
-  }
-  const MachineSet absent_machines =
-      MachineSet::MakeFull(topology.GetMachineCount()) - MachineSet(tree.order);
+// Returns each union of two or more of `parts`, which are at most kPortCount, that those could
+// connect and that has `min_size` to `max_size` members. With `includes_majorities`, a smaller
+// union or a single part also qualifies if returning machines could make it a majority of all
+// machines.
+std::vector<MachineSet> ListUnions(const Topology& topology, const MachineSet& members,
+                                   std::span<const MachineSet> parts, int min_size, int max_size,
+                                   bool includes_majorities = true) {
+  const MachineSet absent_machines = MachineSet::MakeFull(topology.GetMachineCount()) - members;
+  const auto is_majority = [&](const MachineSet& machines) {
+    return 2 * machines.GetCount() > topology.GetMachineCount();
+  };
   std::vector<MachineSet> unions;
-  for (unsigned mask = 0; mask < 1U << parts.size(); ++mask) {
+  for (unsigned mask = 1; mask < 1U << parts.size(); ++mask) {
     MachineSet machines;
     for (std::size_t index = 0; index < parts.size(); ++index) {
       if (((mask >> index) & 1U) != 0) machines = machines | parts[index];
     }
-    if (std::popcount(mask) < 2 || machines.GetCount() < largest_part.GetCount()) continue;
-    const SearchTree component =
-        SearchDepthFirst(topology, machines | absent_machines, {}, machines.ToVector().front());
-    if ((machines - MachineSet(component.order)).IsEmpty()) unions.push_back(machines);
+    const auto may_continue = [&](const MachineSet& component) {
+      return (std::popcount(mask) > 1 && machines.GetCount() >= min_size) ||
+             (includes_majorities && is_majority(component) && !is_majority(machines));
+    };
+    if (machines.GetCount() > max_size || !may_continue(machines | absent_machines)) continue;
+    // The last part is usually the smallest, so a search that fails ends early.
+    const MachineId start = parts[std::bit_width(mask) - 1].ToVector().front();
+    const MachineSet component(
+        SearchDepthFirst(topology, machines | absent_machines, {}, start).order);
+    if (machines.IsSubsetOf(component) && may_continue(component)) unions.push_back(machines);
   }
   return unions;
 }
 
-// Returns the machines that the most of `unions` contain, among the unions with more than
-// `largest_size` machines.
-std::vector<MachineId> FindCommonMachines(std::span<const MachineSet> unions, int largest_size) {
-  std::map<MachineId, int> union_counts;
-  int max_count = 0;
-  for (const MachineSet& machines : unions) {
-    if (machines.GetCount() <= largest_size) continue;
-    for (const MachineId machine : machines.ToVector())
-      max_count = std::max(max_count, ++union_counts[machine]);
+// Returns the unions of the parts other than `largest_part` that the root's crash leaves.
+std::vector<MachineSet> ListCompetingUnions(const Topology& topology, const SearchTree& tree,
+                                            const MachineSet& largest_part) {
+  std::vector<MachineSet> parts;
+  for (const MachineId machine : tree.order) {
+    if (tree.vertices[machine].parent == tree.order.front() && !largest_part.Contains(machine))
+      parts.push_back(GetSubtree(tree, machine));
   }
-  std::vector<MachineId> common_machines;
-  for (const auto& [machine, count] : union_counts) {
-    if (count == max_count) common_machines.push_back(machine);
-  }
-  return common_machines;
+  return ListUnions(topology, MachineSet(tree.order), parts, largest_part.GetCount(),
+                    topology.GetMachineCount(),
+                    /*includes_majorities=*/false);
 }
 
 std::vector<MachineSet> ListComponents(const Topology& topology, MachineSet machines,
@@ -134,26 +136,6 @@ std::vector<MachineSet> ListComponents(const Topology& topology, MachineSet mach
     machines = machines - components.back();
   }
   return components;
-}
-
-// Merges and shrinks `domains` until at most one has members outside `part`.
-void RequireCopyInPart(const MachineSet& members, const MachineSet& part,
-                       std::vector<MachineId>& domains) {
-  std::set<MachineId> inner_domains;
-  std::set<MachineId> outer_domains;
-  for (const MachineId machine : members.ToVector()) {
-    if (domains[machine] != kNoMachine)
-      (part.Contains(machine) ? inner_domains : outer_domains).insert(domains[machine]);
-  }
-  if (inner_domains.empty() || outer_domains.size() < 2) return;
-  MachineId merged_domain = kNoMachine;
-  for (const MachineId machine : (members - part).ToVector()) {
-    MachineId& domain = domains[machine];
-    if (inner_domains.contains(domain)) domain = kNoMachine;
-    if (domain == kNoMachine) continue;
-    if (merged_domain == kNoMachine) merged_domain = domain;
-    domain = merged_domain;
-  }
 }
 
 }  // namespace
@@ -170,69 +152,72 @@ MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members
              : part;
 }
 
-std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineSet& members,
-                                        const LinkPredicate& is_down) {
+std::vector<MachineSet> ListContinuingParts(const Topology& topology, const MachineSet& members,
+                                            const LinkPredicate& is_down) {
   if (members.GetCount() < 3) return {};
   const SearchTree tree = SearchFromCenter(topology, members, is_down);
   const MachineId center = tree.order.front();
-  std::vector<MachineId> largest_parts = ListLargestParts(tree);
-  if (largest_parts.empty()) return {};
-  std::vector<MachineId> domains(tree.vertices.size(), kNoMachine);
-
-  // A larger union continues if its links work, and the preferred part if they do not.
-  const MachineSet preferred_part = GetSubtree(tree, largest_parts.front());
-  const std::vector<MachineId> common_machines = FindCommonMachines(
-      ListCompetingUnions(topology, tree, preferred_part), preferred_part.GetCount());
-  if (!common_machines.empty()) {
-    for (const MachineId machine : preferred_part.ToVector())
-      domains[machine] = largest_parts.front();
-    for (const MachineId machine : common_machines) domains[machine] = common_machines.front();
-    return domains;
-  }
-
-  // Either of two largest parts may continue, so each needs a copy. Of more, the preferred one
-  // does.
-  const bool has_tie = largest_parts.size() == 2;
-  if (!has_tie) largest_parts.resize(1);
-
-  std::vector<bool> shares_domain(tree.vertices.size());  // With all of its subtree.
-  domains[center] = has_tie ? kNoMachine : center;
-  bool has_articulation_point =
-      std::ranges::count(tree.vertices, center, &SearchTree::Vertex::parent) > 1;
+  // For each machine, the subtrees that its crash separates.
+  std::map<MachineId, std::vector<MachineSet>> subtrees;
   for (const MachineId machine : std::span(tree.order).subspan(1)) {
     const SearchTree::Vertex& vertex = tree.vertices[machine];
-    if (vertex.parent == center) {
-      const bool is_largest = std::ranges::count(largest_parts, machine) > 0;
-      shares_domain[machine] = has_tie || !is_largest;
-      domains[machine] = is_largest ? machine : domains[center];
-      continue;
-    }
-    shares_domain[machine] =
-        shares_domain[vertex.parent] || vertex.lowest_index >= tree.vertices[vertex.parent].index;
-    domains[machine] = shares_domain[machine] ? domains[vertex.parent] : machine;
-    has_articulation_point |= shares_domain[machine];
+    if (vertex.lowest_index >= tree.vertices[vertex.parent].index)
+      subtrees[vertex.parent].push_back(GetSubtree(tree, machine));
   }
-  return has_articulation_point ? domains : std::vector<MachineId>();
+
+  std::vector<MachineSet> continuing_parts;
+  std::vector<MachineSet> unions;
+  for (auto& [machine, parts] : subtrees) {
+    if (machine != center) {
+      MachineSet center_part = members;
+      center_part.Erase(machine);
+      for (const MachineSet& part : parts) center_part = center_part - part;
+      continuing_parts.push_back(center_part);
+      parts.insert(parts.begin(), std::move(center_part));
+    } else {
+      if (parts.size() == 1) continue;
+      const std::vector<MachineId> largest_parts = ListLargestParts(tree);
+      const MachineSet part = GetSubtree(tree, largest_parts.front());
+      continuing_parts.push_back(part);
+      // In any other tie, `part` is that of FindPreferredPart.
+      if (largest_parts.size() == 2 && ListCompetingUnions(topology, tree, part).empty()) {
+        continuing_parts.push_back(GetSubtree(tree, largest_parts.back()));
+      }
+    }
+    // The union of all parts has a copy in any case.
+    std::ranges::move(ListUnions(topology, members, parts, continuing_parts.back().GetCount() + 1,
+                                 members.GetCount() - 2),
+                      std::back_inserter(unions));
+  }
+  std::ranges::stable_sort(continuing_parts, {}, &MachineSet::GetCount);
+  std::ranges::move(unions, std::back_inserter(continuing_parts));
+  return continuing_parts;
 }
 
-std::vector<MachineId> AddGroupCrashes(const Topology& topology, const MachineSet& members,
-                                       const LinkPredicate& is_down,
-                                       const std::vector<std::uint16_t>& group_indexes,
-                                       std::vector<MachineId> domains) {
-  if (group_indexes.empty()) return domains;
+std::vector<MachineSet> ListPartsAfterGroupCrashes(
+    const Topology& topology, const MachineSet& members, const LinkPredicate& is_down,
+    const std::vector<std::uint16_t>& group_indexes) {
+  if (group_indexes.empty()) return {};
   std::map<int, MachineSet> groups;
   for (const MachineId machine : members.ToVector()) groups[group_indexes[machine]].Insert(machine);
+  std::vector<MachineSet> continuing_parts;
+  std::vector<MachineSet> unions;
   for (const auto& [index, group] : groups) {
-    if (group.GetCount() == 1) continue;  // FindCrashDomains has covered it.
-    const std::vector<MachineSet> parts = ListComponents(topology, members - group, is_down);
+    if (group.GetCount() == 1) continue;  // ListContinuingParts covers it.
+    std::vector<MachineSet> parts = ListComponents(topology, members - group, is_down);
     if (parts.size() < 2) continue;
-    if (domains.empty()) domains = MachineSet::MakeFull(topology.GetMachineCount()).ToVector();
-    const int max_size = std::ranges::max(parts, {}, &MachineSet::GetCount).GetCount();
-    for (const MachineSet& part : parts) {
-      if (part.GetCount() == max_size) RequireCopyInPart(members, part, domains);
-    }
+    std::ranges::stable_sort(parts, std::greater(), &MachineSet::GetCount);
+    const int max_size = parts.front().GetCount();
+    if (parts.size() > kPortCount)
+      parts.resize(parts[kPortCount].GetCount() == max_size ? 2 : kPortCount);
+    const auto largest_count = std::ranges::count(parts, max_size, &MachineSet::GetCount);
+    continuing_parts.insert(continuing_parts.end(), parts.begin(), parts.begin() + largest_count);
+    std::ranges::move(
+        ListUnions(topology, members, parts, max_size, (members - group).GetCount() - 1),
+        std::back_inserter(unions));
   }
-  return domains;
+  std::ranges::move(unions, std::back_inserter(continuing_parts));
+  return continuing_parts;
 }
 
 }  // namespace hulmesh

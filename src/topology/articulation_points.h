@@ -13,19 +13,18 @@ namespace hulmesh {
 using LinkPredicate = std::function<bool(LinkId)>;
 
 // An articulation point is a machine whose crash splits the graph, after which only the largest
-// part continues. Returns an id for each machine, such that no single crash removes two machines
-// with different ids from that part. A machine that no other one complements in this way has
-// kNoMachine. Returns an empty vector for a graph without articulation points.
-[[nodiscard]] std::vector<MachineId> FindCrashDomains(const Topology& topology,
-                                                      const MachineSet& members,
-                                                      const LinkPredicate& is_down = {});
+// part continues. Returns each part that may continue after such a crash: first those of the graph
+// itself, by ascending size, and then those that need other links or machines. A part may repeat.
+[[nodiscard]] std::vector<MachineSet> ListContinuingParts(const Topology& topology,
+                                                          const MachineSet& members,
+                                                          const LinkPredicate& is_down = {});
 
-// Refines `domains`, a result of FindCrashDomains or of this function, so that the crash of a host
-// or rack does not remove two of them either. `group_indexes` has the host or rack of each machine,
-// or is empty. A largest part without a machine of any domain stays without a copy.
-[[nodiscard]] std::vector<MachineId> AddGroupCrashes(
+// Returns the same for the crashes of hosts or racks with several members. `group_indexes` has the
+// host or rack of each machine, or is empty. Only the kPortCount largest parts of a crash are
+// considered, and only two if more than those have the largest size.
+[[nodiscard]] std::vector<MachineSet> ListPartsAfterGroupCrashes(
     const Topology& topology, const MachineSet& members, const LinkPredicate& is_down,
-    const std::vector<std::uint16_t>& group_indexes, std::vector<MachineId> domains);
+    const std::vector<std::uint16_t>& group_indexes);
 
 // Two copies cannot cover three or more largest parts of equal size, so one of those has priority.
 // So has a largest part if others could join to one of at least its size. Returns its machines, or

@@ -1,0 +1,30 @@
+# ST40: a part that the crash domains did not cover continues
+
+## Found by
+
+Independent testing of the fixes of ST37 and ST38.
+
+## Symptom
+
+With no result under-replicated, results were unreachable until the crashed machine or host returned:
+
+- A machine crashed while three links between its leaves were out, and one of those worked again.
+- A host's crash left three equal parts, or parts that a held-down link joined.
+- On `mesh:7x1x1` without machine 4, machine 2 crashed. Machine 4 returned, and machines 3-6 took over as a majority of all machines.
+
+## Cause
+
+The crash domains omitted these parts. Some of them are disjoint, so two copies cannot cover them all.
+
+## Fix
+
+The list of ST39 includes them. While a part with an undrained machine lacks a copy, the result counts as under-replicated,
+and a repair adds one, also beyond `--copies`. ST41 and ST42 remain.
+
+## Cost
+
+Where `--copies` holders cannot cover all parts, each result needs repairs, and disk space for up to one copy in each part.
+
+## Test
+
+`tests/test_crash_domains.py` and `RandomGraphTest`.

@@ -1,0 +1,218 @@
+// Compares the selected holders with an exhaustive search, on small random graphs.
+#include "replication/holder_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <random>
+
+#include "replication/test_store_cluster.h"
+#include "topology/copy_holders.h"
+
+namespace hulmesh {
+namespace {
+
+// A random tree with a few further links.
+Topology MakeSparseGraph(int machine_count, std::mt19937& random) {
+  std::vector<Endpoint> endpoints(static_cast<std::size_t>(machine_count) * kPortCount);
+  std::vector<Port> link_counts(machine_count);
+  const auto connect = [&](MachineId first, MachineId second) {
+    if (first == second || std::max(link_counts[first], link_counts[second]) == kPortCount) {
+      return false;
+    }
+    endpoints[MakeLinkId(first, link_counts[first])] = {second, link_counts[second]};
+    endpoints[MakeLinkId(second, link_counts[second]++)] = {first, link_counts[first]++};
+    return true;
+  };
+  for (int machine = 1; machine < machine_count; ++machine) {
+    while (!connect(machine, random() % machine)) continue;
+  }
+  for (auto count = random() % 4; count > 0; --count) {
+    connect(random() % machine_count, random() % machine_count);
+  }
+  return {"sparse", {}, endpoints};
+}
+
+MachineSet MakeSet(unsigned mask) {
+  MachineSet machines;
+  for (; mask != 0; mask &= mask - 1) machines.Insert(std::countr_zero(mask));
+  return machines;
+}
+
+struct Faults {
+  MachineSet machines;
+  std::vector<LinkId> links;
+};
+
+class RandomGraphTest : public testing::Test {
+ protected:
+  void GenerateCluster(int seed, int max_fault_count, bool has_hosts) {
+    random_.seed(seed);
+    const int machine_count = 4 + seed % 9;
+    config_.topology = MakeSparseGraph(machine_count, random_);
+    config_.copy_count = seed % 4 == 0 ? 3 : 2;
+    config_.host_indexes.clear();
+    for (int machine = 0; has_hosts && machine < machine_count; ++machine)
+      config_.host_indexes.push_back(machine / 2);
+    std::ranges::shuffle(config_.host_indexes, random_);
+    faults_ = {};
+    for (int attempt = 0, count = 0; attempt < 8 && count < max_fault_count; ++attempt) {
+      Faults faults = faults_;
+      const MachineId machine = random_() % machine_count;
+      if (random_() % 8 == 0) {
+        faults.machines.Insert(machine);
+      } else {
+        faults.links.push_back(MakeLinkId(machine, random_() % 3));
+        if (!config_.topology.HasLink(faults.links.back())) continue;
+      }
+      if (ListComponents(faults).size() != 1 || faults.machines.GetCount() > machine_count - 3)
+        continue;
+      faults_ = faults;
+      ++count;
+    }
+    members_ = MachineSet::MakeFull(machine_count) - faults_.machines;
+  }
+
+  LinkPredicate MakePredicate(const Faults& faults) const {
+    return [&](LinkId link) {
+      return std::ranges::any_of(faults.links, [&](LinkId cut_link) {
+        return link == cut_link || link == config_.topology.GetReverseLink(cut_link);
+      });
+    };
+  }
+
+  std::vector<MachineSet> ListComponents(const Faults& faults) const {
+    std::vector<MachineSet> components;
+    MachineSet remaining = MachineSet::MakeFull(config_.GetMachineCount()) - faults.machines;
+    const LinkPredicate is_down = MakePredicate(faults);
+    while (!remaining.IsEmpty()) {
+      MachineSet& component = components.emplace_back();
+      for (std::vector stack{remaining.ToVector().front()}; !stack.empty();) {
+        const MachineId machine = stack.back();
+        stack.pop_back();
+        if (!remaining.Contains(machine)) continue;
+        remaining.Erase(machine);
+        component.Insert(machine);
+        for (int port = 0; port < kPortCount; ++port) {
+          const LinkId link = MakeLinkId(machine, port);
+          if (!is_down(link)) stack.push_back(config_.topology.GetEndpoint(link).machine);
+        }
+      }
+    }
+    return components;
+  }
+
+  // Returns the components with the most members or a majority of all machines after each crash,
+  // while any subset of the other faults lasts.
+  std::vector<MachineSet> ListExpectedParts() const {
+    std::vector<MachineSet> crashes(config_.host_indexes.size());
+    for (const MachineId machine : members_.ToVector()) {
+      crashes.push_back(MakeSet(1U << machine));
+      if (!config_.host_indexes.empty()) crashes[config_.host_indexes[machine]].Insert(machine);
+    }
+    const MachineSet preferred_part =
+        FindPreferredPart(config_.topology, members_, MakePredicate(faults_));
+    const std::size_t fault_count = faults_.machines.GetCount() + faults_.links.size();
+    std::vector<MachineSet> expected_parts;
+    for (const MachineSet& crashed : crashes) {
+      for (unsigned mask = 0; mask < 1U << fault_count; ++mask) {
+        Faults faults{crashed, {}};
+        unsigned index = 0;
+        for (const MachineId machine : faults_.machines.ToVector()) {
+          if (((mask >> index++) & 1U) != 0) faults.machines.Insert(machine);
+        }
+        for (const LinkId link : faults_.links) {
+          if (((mask >> index++) & 1U) != 0) faults.links.push_back(link);
+        }
+        std::vector<MachineSet> parts = ListComponents(faults);
+        for (MachineSet& part : parts) {
+          const bool is_majority = 2 * part.GetCount() > config_.GetMachineCount();
+          part = part & members_;
+          if (is_majority) expected_parts.push_back(part);
+        }
+        const int max_size = std::ranges::max(parts, {}, &MachineSet::GetCount).GetCount();
+        std::erase_if(parts, [&](const MachineSet& part) { return part.GetCount() < max_size; });
+        if (crashed.GetCount() == 1 && std::ranges::count(parts, preferred_part) > 0)
+          parts = {preferred_part};
+        expected_parts.insert(expected_parts.end(), parts.begin(), parts.end());
+      }
+    }
+    return expected_parts;
+  }
+
+  // Expects a copy in each continuing part with a usable disk: from the backup if any choice of
+  // holders achieves that, and from the repairs in any case. Returns whether such a choice exists.
+  bool CheckHolders(const MachineSet& drained, const MachineSet& full, const MachineSet& slow) {
+    const MachineSet usable = members_ - drained - full - slow;
+    HolderPolicy policy(config_);
+    policy.SetMembers(members_, drained, MakePredicate(faults_));
+    if (usable.GetCount() < config_.copy_count || !policy.IsSufficient(usable.ToVector()))
+      return false;
+    const std::vector<MachineSet> parts = ListExpectedParts();
+    const auto survives_crashes = [&](const std::vector<MachineId>& holders) {
+      return std::ranges::all_of(parts, [&](const MachineSet& part) {
+        return !(part & MachineSet(holders)).IsEmpty() || (part & usable).IsEmpty();
+      });
+    };
+    bool has_solution = false;
+    for (unsigned mask = 0; mask < 1U << config_.GetMachineCount() && !has_solution; ++mask) {
+      if (std::popcount(mask) != config_.copy_count || !MakeSet(mask).IsSubsetOf(usable)) continue;
+      const std::vector<MachineId> holders = MakeSet(mask).ToVector();
+      has_solution = policy.IsSufficient(holders) && survives_crashes(holders);
+    }
+    for (const MachineId rank : members_.ToVector()) {
+      const std::vector<MachineId> candidates = ListHolderCandidates(config_, rank);
+      std::vector<MachineId> holders;
+      const auto select_holder = [&] {
+        return policy.SelectHolder(holders, {}, candidates, {full, slow.ToVector()}, false);
+      };
+      while (!policy.IsSufficient(holders)) holders.push_back(select_holder().value());
+      EXPECT_EQ(std::ssize(holders), config_.copy_count) << "rank=" << rank;
+      EXPECT_EQ(survives_crashes(holders), has_solution) << "rank=" << rank;
+      while (policy.LacksCrashDomain(holders)) {
+        const std::optional<MachineId> target = select_holder();
+        if (!target || !policy.AddsCrashDomain(holders, *target)) break;
+        holders.push_back(*target);
+        std::ignore = policy.ExtractSurplusHolders(rank, holders);
+      }
+      EXPECT_TRUE(survives_crashes(holders)) << "rank=" << rank;
+      EXPECT_TRUE(MachineSet(holders).IsSubsetOf(usable)) << "rank=" << rank;
+      EXPECT_FALSE((full | slow).IsEmpty() && policy.LacksCrashDomain(holders)) << "rank=" << rank;
+    }
+    return has_solution;
+  }
+
+  std::mt19937 random_{0};
+
+ private:
+  ClusterConfig config_ = MakeTestConfig("4x1x1");
+  Faults faults_;
+  MachineSet members_;
+};
+
+TEST_F(RandomGraphTest, BackupSurvivesAnyCrashWhileOneLinkOrMachineIsOut) {
+  for (int seed = 0; seed < 5000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GenerateCluster(seed, /*max_fault_count=*/seed % 5 == 0 ? 0 : 1, /*has_hosts=*/false);
+    EXPECT_TRUE(CheckHolders({}, {}, {}));
+  }
+}
+
+TEST_F(RandomGraphTest, HoldersSurviveEachCrashThatAnyUsableHoldersSurvive) {
+  int solution_count = 0;
+  for (int seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GenerateCluster(seed, /*max_fault_count=*/3, /*has_hosts=*/seed % 5 < 2);
+    const MachineSet machines = MakeSet(random_() % (1U << (4 + seed % 9)));
+    if (machines.GetCount() >= 8) continue;  // SelectHolder skips a host with 8 full disks.
+    for (const bool has_solution :
+         {CheckHolders({}, {}, {}), CheckHolders(machines, {}, {}), CheckHolders({}, machines, {}),
+          CheckHolders({}, {}, machines)}) {
+      solution_count += has_solution ? 1 : 0;
+    }
+  }
+  EXPECT_GT(solution_count, 4000);
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,159 @@
+"""The part of a sparse graph that continues after one crash has a copy of each result."""
+
+import contextlib
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import hulmesh
+from hosts_support import run_in_parallel
+from python_support import (
+    assert_results_equal,
+    make_batches,
+    start_small_cluster,
+    wait_until,
+)
+
+
+def write_edges(directory, *edges):
+    path = directory / "edges.txt"
+    path.write_text("\n".join(edges) + "\n")
+    return str(path)
+
+
+def wait_for_repairs(cluster):
+    wait_until(lambda: cluster.get_status()["under_replicated_result_count"] == 0)
+
+
+def wait_for_takeover(cluster, *member_counts):
+    def has_taken_over():
+        with contextlib.suppress(hulmesh.Error):  # get_status fails while no part serves.
+            return cluster.get_status().get("member_count") in member_counts
+
+    wait_until(has_taken_over)
+
+
+def assert_fetchable(cluster, result, ranks):
+    with cluster.connect([]) as client:
+        for rank in ranks:
+            assert np.array_equal(client.fetch(result.step, rank).output, result[rank].output)
+
+
+def start_hosts(hosts, edges_path):
+    hosts.flags = (f"--topology={edges_path}", *hosts.flags[1:])  # Replaces --torus.
+    hosts.start_all()
+
+
+def kill_host(hosts, name):
+    for path in (hosts.directory / name).glob("*/*/pid"):
+        os.kill(int(path.read_text().split()[0]), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("is_link_cut", [False, True])
+def test_crash_beside_drained_branches_cuts_off_no_result(run_hulmesh, tmp_path, is_link_cut):
+    # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
+    edges_path = write_edges(tmp_path, "5 7", "0 1", "1 2", "2 3", "0 4", "4 5", "0 6", "6 7")
+    with start_small_cluster(None, topology=edges_path, allow_faults=True) as cluster:
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines", "4-7")
+        if is_link_cut:
+            cluster.inject_fault("cut_link", machine=5, direction="+x")
+            wait_until(lambda: cluster.get_status()["down_links"])
+        with cluster.connect(range(4)) as client:
+            result = client.exchange(make_batches(client, 10))
+        cluster.inject_fault("kill", machine=1)
+        wait_for_takeover(cluster, 5)
+        assert_fetchable(cluster, result, range(4))
+
+
+UNFINISHED_REPAIR = pytest.mark.xfail(
+    reason="ST41: a step does not wait for copies beyond --copies",
+    raises=hulmesh.ResultUnreachable,
+    strict=False,
+)
+
+
+@pytest.mark.parametrize("awaits_repairs", [True, pytest.param(False, marks=UNFINISHED_REPAIR)])
+def test_crash_beside_three_links_that_are_down_cuts_off_no_result(tmp_path, awaits_repairs):
+    # Machine 0 has the leaves 1-4. The links 3 +x, 2 +x and 2 -x form a triangle of the last three.
+    edges_path = write_edges(tmp_path, "3 4", "2 3", "2 4", "0 1", "0 2", "0 3", "0 4")
+    flags = {"topology": edges_path, "link_rate": "1Mbit", "allow_faults": True}
+    with start_small_cluster(None, **flags) as cluster:
+        for direction in ("+x", "-x"):
+            cluster.inject_fault("cut_link", machine=2, direction=direction)
+        for kind in ["cut_link", "restore_link"] * 2:
+            cluster.inject_fault(kind, machine=3, direction="+x")
+            time.sleep(3)
+        with cluster.connect() as client:
+            result = client.exchange(make_batches(client, 500))
+        if awaits_repairs:
+            wait_for_repairs(cluster)
+        cluster.inject_fault("kill", machine=0)
+        wait_for_takeover(cluster, 1, 2, 3)
+        assert_fetchable(cluster, result, range(5))
+
+
+def test_return_of_machines_after_a_crash_cuts_off_no_result():
+    with start_small_cluster(None, topology="mesh:7x1x1", allow_faults=True) as cluster:
+        cluster.inject_fault("kill", machine=4)
+        wait_for_takeover(cluster, 4)
+        with cluster.connect([0]) as client:
+            result = client.exchange(make_batches(client, 10), allow_refused=True)
+        cluster.inject_fault("kill", machine=2)
+        wait_for_takeover(cluster, 2)
+        cluster.inject_fault("restart", machine=4)  # Machines 3-6 are a majority of all.
+        wait_for_takeover(cluster, 4)
+        assert_fetchable(cluster, result, [0])
+
+
+SEVEN_PARTS = pytest.mark.xfail(
+    reason="ST42: only two of seven equal parts must have a copy",
+    raises=hulmesh.ResultUnreachable,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("last_leaf", [5, 7, pytest.param(8, marks=SEVEN_PARTS)])
+def test_crash_of_a_host_beside_a_link_that_is_held_down_cuts_off_no_result(
+    create_hosts, tmp_path, last_leaf
+):
+    # Host b has the machines 0 and 1. All others are their leaves, and link +x joins the last two.
+    hosts = create_hosts(
+        a=f"machines={last_leaf - 1}-{last_leaf} etcd",
+        b="machines=0-1 etcd",
+        c=f"machines=2-{last_leaf - 2} etcd",
+    )
+    leaf_edges = [f"{leaf % 2} {leaf}" for leaf in range(2, last_leaf + 1)]
+    start_hosts(hosts, write_edges(tmp_path, f"{last_leaf} {last_leaf - 1}", "0 1", *leaf_edges))
+    for kind in ["cut_link", "restore_link"] * 2:
+        hosts.run("a", "fault", kind, f"--machine={last_leaf}", "--direction=+x")
+        time.sleep(3)
+    step, batches = hosts.run_step("c")
+    wait_for_repairs(hosts)
+    kill_host(hosts, "b")
+    wait_for_takeover(hosts, 2)
+    hosts.assert_stored(step, batches)
+
+
+def test_crash_of_a_host_that_leaves_three_equal_parts_cuts_off_no_result(create_hosts, tmp_path):
+    # Machine 0 has the leaves 1-4, and shares host a with machine 1. Any other leaf may continue.
+    leaves = {name: f"machines={machine} etcd" for machine, name in enumerate("bcd", 2)}
+    hosts = create_hosts(a="machines=0-1", **leaves)
+    start_hosts(hosts, write_edges(tmp_path, "0 1", "0 2", "0 3", "0 4"))
+    steps = [hosts.run_step(name) for name in "abcd"]
+    wait_for_repairs(hosts)
+    kill_host(hosts, "a")
+
+    def list_serving_hosts():
+        statuses = zip(leaves, run_in_parallel(hosts.get_status, leaves), strict=True)
+        return [
+            name
+            for name, status in statuses
+            if status.get("member_count") == 1 and status["state"] == "serving"
+        ]
+
+    with hulmesh.connect(hosts.directory / wait_until(list_serving_hosts)[0], []) as client:
+        for step, batches in steps:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
