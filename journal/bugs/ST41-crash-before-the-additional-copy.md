@@ -13,6 +13,9 @@ Machine 0 has four leaves, and three links between them are out. It crashes dire
 No two holders cover all parts that may continue. A step waits for `--copies` holders, and a repair adds the others afterwards.
 Until then, the result counts as under-replicated.
 
+In 3 of 96,000 graphs of `RandomGraphTest`, each with hosts and an absent machine, a repair was needed although the exhaustive search found two sufficient holders.
+The probable cause is that the policy also covers parts that continue only if a returning machine lacks some of its links.
+
 ## Fix
 
 None. A larger `--copies` avoids it if that many holders can cover the parts.
