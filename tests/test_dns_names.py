@@ -1,5 +1,6 @@
-"""A member's peer URL follows its host's name, once its certificate has that name."""
+"""Hosts follow their names. So does a member's peer URL, once its certificate has that name."""
 
+import re
 import socket
 import ssl
 import subprocess
@@ -10,10 +11,8 @@ from hosts_support import run_in_parallel
 from python_support import wait_until
 
 
-@pytest.fixture
-def hosts(create_hosts, hulmesh_path, tmp_path):
+def isolate_name_resolution(hosts, hulmesh_path, tmp_path):
     """Each command gets a mount namespace in which only `names` resolves names."""
-    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
     script = 'mount --bind "$0/names" /etc/hosts; mount --bind "$0/nss" /etc/nsswitch.conf; "$@"'
     prefix = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, tmp_path]
     (tmp_path / "nss").write_text("hosts: files\n")
@@ -28,6 +27,12 @@ def hosts(create_hosts, hulmesh_path, tmp_path):
         return process
 
     hosts.run = run_in_namespace
+
+
+@pytest.fixture
+def hosts(create_hosts, hulmesh_path, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    isolate_name_resolution(hosts, hulmesh_path, tmp_path)
     hosts.start_all()
     hosts.addresses = {name: f"{name}.invalid" for name in "abc"}
     hosts.write_host_file()
@@ -95,3 +100,74 @@ def test_replaced_host_stays_out_although_its_name_has_a_new_address(hosts, tmp_
     hosts.assert_refused("b", "has been replaced by a spare", "up", "--timeout=20")
     hosts.run("spare", "up")
     hosts.run_step("spare")
+
+
+@pytest.fixture
+def named_hosts(create_hosts, hulmesh_path, tmp_path):
+    hosts = create_hosts("--replicas=2", torus="1x2x3", a="z=0", b="z=1", c="z=2 etcd")
+    isolate_name_resolution(hosts, hulmesh_path, tmp_path)
+    hosts.addresses = {name: f"{name}.invalid" for name in "abc"}
+    hosts.write_host_file()
+    hosts.start_all()
+    wait_until(lambda: all(has_saved_records(hosts, name) for name in "abc"))
+    return hosts
+
+
+def has_saved_records(hosts, name):
+    deployment = hosts.read_deployment(name)
+    return deployment["etcd_cluster_id"] and not (
+        deployment["has_unpublished_address"] or deployment["has_unchecked_settings"]
+    )
+
+
+def assign_address(hosts, name, number):
+    path = hosts.directory / "names"
+    path.write_text(re.sub(rf"\d+ {name}\.", f"{number} {name}.", path.read_text()))
+
+
+def restore_first_address(hosts, name):
+    """Moves the host and moves it back. Returns a listener on its port at the second address."""
+    index = "abc".index(name)
+    hosts.run(name, "down")
+    assign_address(hosts, name, 20)
+    hosts.run(name, "up")
+    wait_until(lambda: has_saved_records(hosts, name))
+    hosts.stop_all()
+    assign_address(hosts, name, index + 1)
+    listener = socket.create_server((f"{hosts.network}.20", 12006 + 2 * index))
+    run_in_parallel(lambda each: hosts.run(each, "up", "--no-wait"), "abc")
+    return listener
+
+
+@pytest.mark.parametrize("name", "ab")  # Host a has the first candidate for the root.
+def test_other_hosts_serve_while_one_has_a_fenced_address(named_hosts, name):
+    hosts = named_hosts
+    with restore_first_address(hosts, name):
+        wait_until(lambda: hosts.get_status("c").get("member_count") == 4)
+        result = hosts.run_step("c")
+        logs = "".join(path.read_text() for path in hosts.directory.glob("*/cluster.log"))
+        assert f"host {name} at {hosts.network}.{'abc'.index(name) + 1} cannot be a member" in logs
+    wait_until(lambda: hosts.get_status("c").get("member_count") == 6)
+    hosts.run_step(name)
+    hosts.assert_stored(*result)
+
+
+@pytest.mark.xfail(reason="OP114: any listener counts as the host's predecessor", strict=True)
+def test_host_regains_its_address_beside_an_unrelated_listener(named_hosts):
+    with restore_first_address(named_hosts, "b"):
+        named_hosts.run("b", "up", "--timeout=10")
+
+
+def test_host_with_a_full_disk_follows_the_name_of_the_etcd_host(named_hosts):
+    hosts = named_hosts
+    path = hosts.directory / "b/deployment.json.staged.new"
+    path.symlink_to("/dev/full")
+    run_in_parallel(lambda name: hosts.run(name, "down"), "ac")
+    assign_address(hosts, "a", 21)
+    assign_address(hosts, "c", 23)
+    run_in_parallel(lambda name: hosts.run(name, "up"), "ac")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(*hosts.run_step("b"))
+    assert hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.3"
+    path.unlink()
+    wait_until(lambda: hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.23")

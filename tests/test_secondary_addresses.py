@@ -8,16 +8,44 @@ import pytest
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 # Connections to the secondary addresses of a subnet have its primary address as their source.
-SCRIPT = """
+SETUP_SCRIPT = """
 ip link set lo up
-for number in 1 101 102 103; do ip address add 10.67.0.$number/24 dev lo; done
+for number in 1 2 101 102 103; do ip address add 10.67.0.$number/24 dev lo; done
+"""
+MANY_ADDRESSES_SCRIPT = """
+for subnet in $(seq 48); do seq -f "address add 10.96.$subnet.%g/32 dev lo" 250; done | ip -batch -
+"""
+SOURCE_CHANGE_SCRIPT = """
+"$@" --state-dir=a --host=a --no-wait
+until [ -e a/etcd/0/identity.pem ]; do sleep 0.1; done
+for number in 101 102 103; do
+    ip route replace local 10.67.0.$number dev lo src 10.67.0.2 table local
+done
+"$@" --state-dir=b --host=b --no-wait
+timeout 20 sh -c 'until grep -q "epoch 1:" */cluster.log; do sleep 0.1; done'
+"""
+START_SCRIPT = """
 for name in a b c; do "$@" --state-dir=$name --host=$name --no-wait; done
 for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
 "$1" status --json --state-dir=a >status.json
 """
 
 
-def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp_path):
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param("", id="plain"),
+        pytest.param(MANY_ADDRESSES_SCRIPT, id="many_addresses"),
+        pytest.param(
+            SOURCE_CHANGE_SCRIPT,
+            id="source_change",
+            marks=pytest.mark.xfail(
+                reason="OP116: the certificate has the previous source", strict=True
+            ),
+        ),
+    ],
+)
+def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp_path, script):
     if not shutil.which("ip") or subprocess.run([*UNSHARE, "true"]).returncode != 0:
         pytest.skip("needs iproute2 and a user namespace")
     run_hulmesh("credentials", "--output", tmp_path / "keys")
@@ -29,7 +57,16 @@ def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp
         "--host-file=hosts",
         "--credentials=keys",
     ]
-    command = [*UNSHARE, "sh", "-ec", SCRIPT, "sh", hulmesh_path, "up", *flags]
+    command = [
+        *UNSHARE,
+        "sh",
+        "-ec",
+        SETUP_SCRIPT + script + START_SCRIPT,
+        "sh",
+        hulmesh_path,
+        "up",
+        *flags,
+    ]
     process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
     assert process.returncode == 0, process.stderr
     assert json.loads((tmp_path / "status.json").read_text())["member_count"] == 3

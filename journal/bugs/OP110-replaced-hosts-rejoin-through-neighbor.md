@@ -18,9 +18,7 @@ A link state has its host's address and generation, and a higher generation wins
 
 ## Cost
 
-Up to 31 bytes in each link state, and one comparison for each host in an epoch's transaction. A root that reaches a replaced host before it has read the record commits nothing until its next poll, which is due within 5 s.
-
-If all hosts restart and a DNS name returns to an earlier address, no epoch with that host is recorded until it has reached etcd or is stopped.
+Up to 31 bytes in each link state, and one comparison for each host in an epoch's transaction. The fix caused OP113 and OP114.
 
 ## Test
 

@@ -1,7 +1,9 @@
 #include "control/leadership.h"
 
+#include <set>
 #include <utility>
 
+#include "commit/fence_keys.h"
 #include "membership/root_election.h"
 #include "topology/articulation_points.h"
 
@@ -39,7 +41,7 @@ bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states)
 
 }  // namespace
 
-Leadership::Leadership(const ClusterState& state, const LogLimits& limits, LogFollower& follower,
+Leadership::Leadership(ClusterState& state, const LogLimits& limits, LogFollower& follower,
                        StoreCall store_call, LeadershipHost& host, const Time& now)
     : state_(state),
       limits_(limits),
@@ -149,7 +151,7 @@ void Leadership::HandleStoreResponse(const StoreResponse& response) {
   if (writer_) {
     const std::optional<Bytes> encoded_batch =
         writer_->HandleResponse(response, store_call_.GetStartTime(), now_);
-    return encoded_batch ? HandleWrite(*encoded_batch) : StartRead();
+    return encoded_batch ? HandleWrite(*encoded_batch) : HandleFailedWrite(response);
   }
   if (!reader_) return;
   if (!reader_->HandleResponse(response)) return store_call_.Start(reader_->MakeRequest(), now_);
@@ -225,6 +227,21 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
   }
 }
 
+void Leadership::HandleFailedWrite(const StoreResponse& response) {
+  std::set<std::string> keys;
+  for (const KeyValue& entry : response.values) keys.insert(entry.key);
+  bool is_local_host_fenced = false;
+  for (const auto& [machine, address] : proposed_hosts_) {
+    if (!keys.contains(MakeFenceKey(static_cast<int>(address.host_index), address.ip))) continue;
+    if (address.host_index == state_.link_states.GetState(state_.machine).host.host_index) {
+      is_local_host_fenced |= machine == state_.machine;
+    } else {
+      state_.link_states.FenceMachine(machine, address);
+    }
+  }
+  return is_local_host_fenced ? ResignLeadership() : StartRead();
+}
+
 void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
                                 std::int64_t bytes_per_second) {
   std::int64_t byte_count = 0;
@@ -293,14 +310,17 @@ void Leadership::ProposeEntries(std::vector<LogEntry> entries,
 }
 
 void Leadership::StartWrite() {
-  // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
-  std::vector<HostAddress> member_hosts;
+  proposed_hosts_.clear();
   if (const auto* record = std::get_if<EpochRecord>(&unwritten_entries_.front())) {
-    for (const MachineId member : record->GetMembers().ToVector())
-      member_hosts.push_back(state_.link_states.GetState(member).host);
+    for (const MachineId member : record->GetMembers().ToVector()) {
+      const HostAddress& address = state_.link_states.GetState(member).host;
+      if (!address.ip.empty()) proposed_hosts_[member] = address;
+    }
   }
   StoreRequest request = writer_->MakeTransaction(unwritten_entries_);
-  request.member_hosts = std::move(member_hosts);
+  // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
+  for (const auto& [member, address] : proposed_hosts_) request.member_hosts.push_back(address);
+  if (!proposed_hosts_.empty()) request.reads.push_back({kFenceKeysBegin, kFenceKeysEnd});
   store_call_.Start(std::move(request), now_);
 }
 
@@ -320,18 +340,22 @@ void Leadership::StopLeading() {
   proposed_events_.clear();
 }
 
+void Leadership::ResignLeadership() {
+  StopLeading();
+  read_component_ = {};
+  resignation_time_ =
+      HasResigned() ? std::min(2 * resignation_time_, kMaxResignationTime) : kMinResignationTime;
+  probe_time_ = now_ + resignation_time_;
+  evaluation_time_ = now_ + kEvaluationDelay;
+}
+
 void Leadership::Poll(const LocalFacts& facts) {
   if (store_call_.IsBusy()) {
     if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
     host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
               fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
                           kStoreTimeout / 1s, state_.machine));
-    StopLeading();
-    read_component_ = {};
-    resignation_time_ =
-        HasResigned() ? std::min(2 * resignation_time_, kMaxResignationTime) : kMinResignationTime;
-    probe_time_ = now_ + resignation_time_;
-    evaluation_time_ = now_ + kEvaluationDelay;
+    ResignLeadership();
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();
   if (now_ >= probe_time_ && !store_call_.IsBusy()) StartRead();

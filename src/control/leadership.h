@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "commit/log_writer.h"
@@ -30,7 +31,7 @@ class LeadershipHost {
 class Leadership {
  public:
   // The references must outlive this object. `now` is the node's clock.
-  Leadership(const ClusterState& state, const LogLimits& limits, LogFollower& follower,
+  Leadership(ClusterState& state, const LogLimits& limits, LogFollower& follower,
              StoreCall store_call, LeadershipHost& host, const Time& now);
 
   // True if this machine has written the current epoch and still holds the head.
@@ -39,7 +40,7 @@ class Leadership {
   [[nodiscard]] bool CanPropose() const {
     return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
   }
-  // True from a timeout of etcd until etcd answers this machine again.
+  // True from a timeout of etcd, or a fenced write, until etcd answers this machine again.
   [[nodiscard]] bool HasResigned() const { return probe_time_ != kNever; }
   [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
@@ -68,6 +69,9 @@ class Leadership {
   // Notes the delay of steps that a failed or resigned root has recorded and not announced.
   void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
+  // Omits the hosts whose fence keys are in `response` from the next epochs. Resigns if this
+  // machine's host is one.
+  void HandleFailedWrite(const StoreResponse& response);
   void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
   void ProposeNextBatch(const LocalFacts& facts);
   void ProposeEpoch(const MachineSet& component);
@@ -75,8 +79,9 @@ class Leadership {
   // The events are logged when the entries that they describe are recorded.
   void ProposeEntries(std::vector<LogEntry> entries, std::vector<EventDescription> events);
   void StopLeading();
+  void ResignLeadership();
 
-  const ClusterState& state_;
+  ClusterState& state_;
   const LogLimits& limits_;
   LogFollower& follower_;
   StoreCall store_call_;
@@ -89,6 +94,7 @@ class Leadership {
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;
   std::vector<EventDescription> proposed_events_;
+  std::map<MachineId, HostAddress> proposed_hosts_;  // Of the epoch that is being written.
   CommitTimes commit_times_;
   LogPosition read_start_position_ = 0;
   LogPosition late_batch_end_position_ = 0;

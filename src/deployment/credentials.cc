@@ -13,7 +13,6 @@
 #include "base/check.h"
 #include "deployment/library_pointer.h"
 #include "io/files.h"
-#include "io/tcp_socket.h"
 
 namespace hulmesh {
 namespace {
@@ -196,12 +195,11 @@ bool HasAuthorityKey(const std::filesystem::path& directory) {
   return std::filesystem::exists(directory / kAuthorityKeyFileName);
 }
 
-std::string IssueMemberCertificate(const std::filesystem::path& directory, const std::string& ip,
-                                   const std::string& dns_name) {
+std::string IssueMemberCertificate(const std::filesystem::path& directory,
+                                   std::span<const std::string> ips, const std::string& dns_name) {
   const Key key = ReadKey(directory, kKeyFileName, kCertificateFileName);
-  std::string names = ",IP:" + ip + (dns_name.empty() ? "" : ",DNS:" + dns_name);
-  // etcd does not bind its connections to peers, so any local address can be their source.
-  for (const auto& [local_ip, interface] : ListLocalAddresses()) names += ",IP:" + local_ip;
+  std::string names = dns_name.empty() ? "" : ",DNS:" + dns_name;
+  for (const std::string& ip : ips) names += ",IP:" + ip;
   const Certificate certificate =
       HasAuthorityKey(directory)
           ? CreateHostCertificate(key, names, ReadCertificate(directory / kAuthorityFileName),

@@ -45,7 +45,7 @@ void ValidateCredentials(const std::filesystem::path& directory,
 // Returns a certificate and its key, in PEM, for an etcd member. `dns_name` may be empty. Without
 // the authority's key, it returns the cluster's certificate.
 [[nodiscard]] std::string IssueMemberCertificate(const std::filesystem::path& directory,
-                                                 const std::string& ip,
+                                                 std::span<const std::string> ips,
                                                  const std::string& dns_name);
 [[nodiscard]] LinkKey LoadLinkKey(const std::filesystem::path& directory);
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "commit/fence_keys.h"
 #include "etcd/etcd_log_header.h"
 #include "etcd/etcd_membership.h"
 #include "etcd/port_probe.h"
@@ -255,10 +256,6 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
 
 std::string ReadDeploymentVersion(EtcdGateway& gateway) {
   return gateway.ReadKeys(kVersionKey)[kVersionKey].revision;
-}
-
-std::string MakeFenceKey(int host_index, const std::string& ip) {
-  return fmt::format("{}replaced/{}/{}", kPrefix, host_index, ip);
 }
 
 ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,

@@ -14,10 +14,6 @@ namespace hulmesh {
 // Returns a value that changes with each write of a record.
 [[nodiscard]] std::string ReadDeploymentVersion(EtcdGateway& gateway);
 
-// Returns the key that exists while another address than `ip` has taken over that host's name. Each
-// write of the decision log requires its absence, so a replaced host decides nothing.
-[[nodiscard]] std::string MakeFenceKey(int host_index, const std::string& ip);
-
 // Applies the records to the `deployment` of a new state directory, and writes none. Returns
 // `config` with the cluster's current settings. Throws InvalidArgument if this host does not fit
 // the cluster, or is a spare with other settings or for a host that still runs.

@@ -185,6 +185,13 @@ void DeploymentWatcher::AdoptDeployment(const Deployment& deployment) {
   has_change_ = true;
 }
 
+void DeploymentWatcher::AdoptUnsavedDeployment(const Deployment& deployment) {
+  AdoptDeployment(deployment);
+  // An expired claim makes the host's other nodes poll too.
+  fs::last_write_time(GetDeploymentLockPath(state_directory_),
+                      fs::file_time_type::clock::now() - kMaxPollInterval - kTakeoverDelay);
+}
+
 // The lock file names the node that polled last, and its time is that of the poll. Two nodes that
 // claim it together only cause one more poll.
 bool DeploymentWatcher::ClaimPoll() {
@@ -214,12 +221,7 @@ void DeploymentWatcher::PollEtcd() {
   } catch (const IoError&) {
     // The status reports an etcd that is down. Its hosts may also have restarted with new
     // addresses since this one resolved their names.
-    UpdateDeployment(state_directory_, [](Deployment& deployment) {
-      for (const int host : deployment.etcd_host_indexes) {
-        if (host != deployment.local_host_index) ResolveHostAddress(deployment, host);
-      }
-    });
-    return;
+    return ResolveEtcdHosts();
   }
   if (has_served_ && deployment_.etcd_cluster_id.empty()) {
     UpdateDeployment(state_directory_, [&](Deployment& deployment) {
@@ -242,6 +244,20 @@ void DeploymentWatcher::PollEtcd() {
   peer_urls_ = peer_urls;
 }
 
+void DeploymentWatcher::ResolveEtcdHosts() {
+  const auto resolve_names = [](Deployment& deployment) {
+    for (const int host : deployment.etcd_host_indexes) {
+      if (host != deployment.local_host_index) ResolveHostAddress(deployment, host);
+    }
+  };
+  // On a full disk, the file may lack replacements that `deployment_` has.
+  Deployment resolved = deployment_;
+  resolve_names(resolved);
+  if (resolved == deployment_) return;
+  AdoptUnsavedDeployment(resolved);
+  UpdateDeployment(state_directory_, resolve_names);
+}
+
 void DeploymentWatcher::SynchronizeRecords() {
   std::optional<Deployment> synchronized;
   try {
@@ -250,12 +266,8 @@ void DeploymentWatcher::SynchronizeRecords() {
       synchronized = deployment;
     });
   } catch (const Error&) {
-    if (synchronized) {  // Only the write has failed, as on a full disk.
-      AdoptDeployment(*synchronized);
-      // An expired claim makes the host's other nodes poll too.
-      fs::last_write_time(GetDeploymentLockPath(state_directory_),
-                          fs::file_time_type::clock::now() - kMaxPollInterval - kTakeoverDelay);
-    }
+    // With a value, only the write has failed, as on a full disk.
+    if (synchronized) AdoptUnsavedDeployment(*synchronized);
     throw;
   }
 }

@@ -45,9 +45,11 @@ class DeploymentWatcher {
   [[nodiscard]] ClusterConfig ReadRecordedSettings(EtcdGateway& gateway) const;
   void ReloadFile();
   void AdoptDeployment(const Deployment& deployment);
+  void AdoptUnsavedDeployment(const Deployment& deployment);
   // Returns whether this node polls for its host now.
   [[nodiscard]] bool ClaimPoll();
   void PollEtcd();
+  void ResolveEtcdHosts();
   void SynchronizeRecords();
 
   const StateDirectory& state_directory_;

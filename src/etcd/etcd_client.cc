@@ -5,8 +5,8 @@
 #include <sys/timerfd.h>
 
 #include "base/check.h"
+#include "commit/fence_keys.h"
 #include "commit/log_format.h"
-#include "etcd/deployment_records.h"
 #include "etcd/etcd_protobuf.h"
 #include "etcd/grpc_connection.h"
 #include "etcd/tls_stream.h"
@@ -70,6 +70,9 @@ void EtcdClient::SetDeployment(Deployment deployment) {
 }
 
 void EtcdClient::SendRequest(const StoreRequest& request) {
+  if (!request.member_hosts.empty()) member_hosts_.clear();
+  for (const HostAddress& host : request.member_hosts)
+    member_hosts_[MakeFenceKey(static_cast<int>(host.host_index), host.ip)] = host;
   StartTransaction({request.request_id, EncodeRequest(request)});
   UpdateTimer();
 }
@@ -215,8 +218,21 @@ void EtcdClient::HandleTransactionResult(int index, std::uint64_t request_id,
     throw;
   }
   if (!values.empty() && values.back().key == kHeadKey) values.pop_back();
+  if (result.response.status == StoreStatus::kConditionFailed) LogFencedHosts(values);
   result.response.request_id = request_id;
   responses_.push_back(std::move(result.response));
+}
+
+void EtcdClient::LogFencedHosts(const std::vector<KeyValue>& values) {
+  for (const KeyValue& entry : values) {
+    if (!member_hosts_.contains(entry.key) || !logged_fence_keys_.insert(entry.key).second)
+      continue;
+    const HostAddress& host = member_hosts_.at(entry.key);
+    spdlog::warn(
+        "host {} at {} cannot be a member while etcd records another address for it; see that "
+        "host's log",
+        deployment_.GetHostName(static_cast<int>(host.host_index)), host.ip);
+  }
 }
 
 void EtcdClient::HandleMemberStatus(int index, std::string_view message) {

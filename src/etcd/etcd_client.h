@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "deployment/deployment.h"
@@ -64,6 +65,7 @@ class EtcdClient {
   void Receive(int index);
   void HandleResponses(int index);
   void HandleTransactionResult(int index, std::uint64_t request_id, std::string_view message);
+  void LogFencedHosts(const std::vector<KeyValue>& values);
   void HandleMemberStatus(int index, std::string_view message);
   void CloseConnection(int index, std::string_view reason);
   void ReportFailure(int index, std::string_view reason);
@@ -84,6 +86,8 @@ class EtcdClient {
   // Per member: until then it is not preferred as the leader, because it returned a corrupt value.
   std::array<Time, kEtcdMemberCount> distrust_end_times_{};
   Bytes head_without_checksum_;  // As last read from the data of an earlier release.
+  std::map<std::string, HostAddress> member_hosts_;  // Of the latest proposed epoch, by fence key.
+  std::set<std::string> logged_fence_keys_;
   std::vector<StoreResponse> responses_;
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_call_id_ = 1;

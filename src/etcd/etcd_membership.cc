@@ -65,11 +65,17 @@ std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_director
 
 void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment& deployment,
                          int member) {
-  WritePrivateFile(
-      GetMemberIdentityPath(state_directory, member),
-      IssueMemberCertificate(state_directory.GetCredentialsDirectory(), deployment.GetLocalIp(),
-                             deployment.GetDnsName(deployment.local_host_index)),
-      Durability::kCached);
+  // etcd does not bind its connections, and a peer checks their source address against the
+  // certificate. A member can move to any host.
+  std::vector<std::string> ips{deployment.GetLocalIp()};
+  for (const std::string& host_ip : deployment.host_ips) {
+    const std::string source_ip = FindSourceIp(host_ip);
+    if (!source_ip.empty() && std::ranges::count(ips, source_ip) == 0) ips.push_back(source_ip);
+  }
+  WritePrivateFile(GetMemberIdentityPath(state_directory, member),
+                   IssueMemberCertificate(state_directory.GetCredentialsDirectory(), ips,
+                                          deployment.GetDnsName(deployment.local_host_index)),
+                   Durability::kCached);
 }
 
 EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deployment& deployment,

@@ -117,20 +117,31 @@ FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
   return result;
 }
 
-std::map<std::string, std::string> ListLocalAddresses() {
+std::string FindSourceIp(const std::string& ip) {
+  const FileDescriptor socket = CreateUdpSocket();
+  sockaddr_in native = MakeSocketAddress({ip, /*port=*/1});
+  auto* address = reinterpret_cast<sockaddr*>(&native);
+  socklen_t size = sizeof(native);
+  if (connect(socket.Get(), address, size) != 0) return "";
+  CheckSystemCall(getsockname(socket.Get(), address, &size), "read the source address for {}", ip);
+  return FormatIp(address);
+}
+
+std::string FindInterface(const std::string& ip) {
   ifaddrs* first = nullptr;
   CheckSystemCall(getifaddrs(&first), "list the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  std::map<std::string, std::string> interfaces;
+  const in_addr_t expected = MakeSocketAddress({ip}).sin_addr.s_addr;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
-    interfaces.emplace(FormatIp(entry->ifa_addr), label.substr(0, label.find(':')));
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        address->sin_addr.s_addr == expected) {
+      const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
+      return label.substr(0, label.find(':'));
+    }
   }
-  return interfaces;
+  return "";
 }
-
-std::string FindInterface(const std::string& ip) { return ListLocalAddresses()[ip]; }
 
 FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port) {
   FileDescriptor result = CreateUdpSocket();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 
@@ -45,8 +44,9 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address,
                                            AddressCheck check = AddressCheck::kRequired);
 
-// Maps each IPv4 address of this host to the name of its network interface.
-[[nodiscard]] std::map<std::string, std::string> ListLocalAddresses();
+// Returns the source address of an unbound connection to `ip`, or an empty string without a route.
+// Sends no packet.
+[[nodiscard]] std::string FindSourceIp(const std::string& ip);
 // Returns the name of the network interface that has the address `ip`, or an empty string.
 [[nodiscard]] std::string FindInterface(const std::string& ip);
 

@@ -48,6 +48,16 @@ void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
   }
 }
 
+void LinkStateDatabase::FenceMachine(MachineId machine, const HostAddress& host) {
+  fenced_hosts_[machine] = host;
+  ++link_change_count_;
+}
+
+bool LinkStateDatabase::IsFenced(MachineId machine) const {
+  const auto entry = fenced_hosts_.find(machine);
+  return entry != fenced_hosts_.end() && entry->second == states_[machine].host;
+}
+
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   const bool has_valid_capacities =
       std::all_of(state.capacities.begin(), state.capacities.end(),
@@ -73,6 +83,7 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
 }
 
 void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
+  const bool was_fenced = IsFenced(state.machine);
   LinkState previous = std::exchange(states_[state.machine], state);
   for (Port port = 0; port < kPortCount; ++port) {
     const Endpoint neighbor = topology_.GetEndpoint(MakeLinkId(machine_, port));
@@ -86,7 +97,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.has_available_worker = state.has_available_worker;
   previous.has_busy_worker = state.has_busy_worker;
   previous.compute_load = state.compute_load;
-  if (previous != state) ++link_change_count_;
+  if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
 
@@ -137,7 +148,8 @@ std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& m
 
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
   const Endpoint neighbor = topology_.GetEndpoint(link);
-  if (neighbor.machine == kNoMachine) return 0;
+  if (neighbor.machine == kNoMachine || IsFenced(GetSender(link)) || IsFenced(neighbor.machine))
+    return 0;
   const std::uint32_t session = states_[GetSender(link)].sessions[GetPort(link)];
   return session == states_[neighbor.machine].sessions[neighbor.port] ? session : 0;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,9 @@ class LinkStateDatabase {
   [[nodiscard]] const HostAddress& GetHostAddress(MachineId machine) const {
     return host_addresses_[machine];
   }
+  // Treats the links of `machine` as down while its state has `host`, which etcd has fenced. Only a
+  // record of a later generation lifts a fence.
+  void FenceMachine(MachineId machine, const HostAddress& host);
   // Takes a state from the neighbor behind `port`, unless its host has been replaced. Returns true
   // if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
@@ -40,7 +44,7 @@ class LinkStateDatabase {
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
-  // Returns the session of `link` if both ends report the same one, and otherwise 0.
+  // Returns the session of `link` if both ends report it and neither is fenced, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
   // Returns whether the sender of `link` no longer hears the other end.
   [[nodiscard]] bool IsSuspected(LinkId link) const {
@@ -64,6 +68,7 @@ class LinkStateDatabase {
   template <typename Predicate>
   [[nodiscard]] MachineSet SearchComponent(MachineId start, Predicate is_usable) const;
   [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
+  [[nodiscard]] bool IsFenced(MachineId machine) const;
   [[nodiscard]] float GetCapacity(LinkId link) const;
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
   void MarkUpdated(MachineId machine, std::optional<Port> source_port);
@@ -72,6 +77,7 @@ class LinkStateDatabase {
   const MachineId machine_;
   std::vector<LinkState> states_;
   std::vector<HostAddress> host_addresses_;  // Per machine.
+  std::map<MachineId, HostAddress> fenced_hosts_;
   std::array<MachineSet, kPortCount> updated_machines_;
   std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;

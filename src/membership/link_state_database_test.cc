@@ -71,6 +71,19 @@ TEST_F(LinkStateDatabaseTest, DiscardsStatesOfReplacedHost) {
   EXPECT_EQ(database_.FindComponent().GetCount(), 2);
 }
 
+TEST_F(LinkStateDatabaseTest, OmitsFencedMachineUntilItsGenerationRises) {
+  const HostAddress host{1, "10.0.0.1", 0};
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 3, host)));
+  database_.FenceMachine(1, host);
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 4, host)));
+  EXPECT_EQ(database_.FindComponent().GetCount(), 1);
+  const std::uint64_t change_count = database_.GetLinkChangeCount();
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 5, {1, "10.0.0.1", 3})));
+  EXPECT_GT(database_.GetLinkChangeCount(), change_count);
+  database_.FenceMachine(1, host);  // A delayed response of etcd.
+  EXPECT_EQ(database_.FindComponent().GetCount(), 2);
+}
+
 TEST_F(LinkStateDatabaseTest, PrefersStateOfSpareToHigherVersion) {
   EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 1, {1, "10.0.0.2", 2})));
   EXPECT_FALSE(database_.MergeState(2, MakeHostState(1, 50, {1, "10.0.0.1", 1})));
