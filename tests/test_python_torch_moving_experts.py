@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+import copy
+import pickle
 import shutil
 import threading
 import time
@@ -528,9 +530,25 @@ def test_first_expert_from_a_missed_placement_is_frozen_like_the_others(model_jo
         model.requires_grad_(False)
     with stop_machines(cluster, [0]):
         operator.apply_placement([row])
-        wait_until(lambda: "late requires_grad" in str(cluster.get_status()["jobs"]))
     assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
     wait_until(lambda: "requires_grad" not in str(cluster.get_status()["jobs"]))
+
+
+def test_first_expert_is_frozen_before_its_previous_host_has_a_late_marker(model_job, monkeypatch):
+    def connect_after_load(model_id):
+        assert "late requires_grad" not in model_id or is_loaded.wait(60)
+        return connect_marker(model_id)
+
+    cluster, operator, models = model_job
+    is_loaded, connect_marker = threading.Event(), models[1].expert_parallelism._connect_marker
+    remove_experts_of_rank_0(operator, models)
+    for model in models:
+        model.requires_grad_(False)
+    monkeypatch.setattr(models[1].expert_parallelism, "_connect_marker", connect_after_load)
+    with stop_machines(cluster, [0]):
+        insert_callback(monkeypatch, models[0], "_read_experts", is_loaded.set)
+        operator.apply_placement([REPLICA_ROW])
+    assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
 
 
 @pytest.mark.xfail(strict=True, reason="a process without experts cannot record its flags (CN86)")
@@ -752,6 +770,25 @@ def test_abandoned_change_never_reorders_the_parameters(model_job, monkeypatch, 
     assert list(map(id, model.parameters())) == expected_ids
 
 
+@pytest.mark.parametrize("modified_rank", [0, 1])
+def test_rejection_of_a_modified_process_never_reorders_the_parameters(
+    model_job, monkeypatch, modified_rank
+):
+    def record_order(*slots):
+        set_slot_order(*slots)
+        orders.add(tuple(models[0].state_dict()))
+
+    _, operator, models = model_job
+    experts = models[0].expert_parallelism._experts
+    set_slot_order, orders = experts.set_slot_order, set()
+    expected_order = tuple(models[0].state_dict())
+    monkeypatch.setattr(experts, "set_slot_order", record_order)
+    negate_experts(models[modified_rank])
+    with pytest.raises(hulmesh.Error, match="differs from the checkpoint"):
+        operator.apply_placement([[3, 2, 1, 0, *OWNER_ROW[4:]]])
+    assert orders == {expected_order}
+
+
 @pytest.mark.parametrize("is_overdue", [False, True])
 def test_parameters_have_a_placement_as_soon_as_it_is_installed(model_job, monkeypatch, is_overdue):
     model = model_job[2][1]
@@ -781,6 +818,58 @@ def test_write_that_misses_the_new_experts_of_a_slow_move_raises(model_job, monk
         negate_named_experts(models[1])
     for model in models:
         wait_for_placement_error(model)
+
+
+def negate_first_experts_by_name(model):
+    for name, module in model.named_modules():
+        if name.endswith(tuple(f"local_experts.{expert}" for expert in range(4))):
+            for parameter in module.parameters():
+                parameter.data.neg_()
+
+
+def negate_first_experts_with_apply(model):
+    def negate_children(module):
+        for name, child in module.named_children():
+            if isinstance(child, torch.nn.ParameterDict) and int(name) < 4:
+                for parameter in child.parameters():
+                    parameter.data.neg_()
+
+    model.apply(negate_children)
+
+
+@pytest.mark.parametrize(
+    "overwrite_experts", [negate_first_experts_by_name, negate_first_experts_with_apply]
+)
+def test_write_through_the_modules_reaches_a_prepared_replica(
+    model_job, monkeypatch, overwrite_experts
+):
+    models = model_job[2]
+    set_change_timeout(monkeypatch, 60)
+    with hold_placement(model_job, monkeypatch, REPLICA_ROW, 0) as release_placement:
+        threading.Timer(0.5, release_placement).start()
+        for model in reversed(models):
+            overwrite_experts(model)
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
+@pytest.mark.xfail(strict=True, reason="an overdue traversal omits the prepared replicas (PL72)")
+def test_write_during_a_slow_change_reaches_a_prepared_replica(model_job, monkeypatch):
+    models = model_job[2]
+    set_change_timeout(monkeypatch, 0)
+    with hold_placement(model_job, monkeypatch, REPLICA_ROW, 0):
+        negate_first_experts_by_name(models[1])
+    negate_first_experts_by_name(models[0])
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
+def test_local_experts_can_be_copied_and_pickled(model_job):
+    experts = model_job[2][0].model.layers[1].mlp.experts.local_experts
+    for duplicate in (copy.deepcopy(experts), pickle.loads(pickle.dumps(experts))):
+        torch.testing.assert_close(duplicate.state_dict(), experts.state_dict(), rtol=0, atol=0)
+        assert {each.dtype for each in duplicate.float().parameters()} == {torch.float32}
+    assert {each.dtype for each in experts.parameters()} == {torch.bfloat16}
 
 
 def test_receiver_may_overwrite_its_experts_directly_after_the_switch(model_job, monkeypatch):

@@ -16,7 +16,7 @@ A process without experts inferred their `requires_grad` from the other paramete
 
 The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ, except as in PL59.
 
-If the receiver is unavailable at the switch, the experts' previous hosts show their flags until it is available, and it reads them before its load.
+If the receiver is unavailable at the switch, the experts' previous hosts show their flags until it is available, and it reads them before its load. They connect that late marker before they close the one of the preparation, and the receiver reads both.
 
 ## What remains
 
@@ -28,10 +28,12 @@ For one that never had an expert, those are the ones from `parallelize`, as in v
 Raising in the next training pass if the inference had frozen everything: a repeated batch then trained only some experts. A lasting error could not be cleared, since setting a flag to its current value is invisible.
 Empty placeholder parameters would record the caller's selection. They were not built, since FSDP would then reject each process without experts.
 
+A thread connected the late marker after the other was closed. In a retest, a receiver that returned directly after the switch found neither in 1 of 10 runs. The test hid this by waiting for the marker.
+
 ## Cost
 
-Each process connects one more client during each change of the placement, and reads the status afterwards if another has gained its experts.
+Each process connects one more client during each change of the placement, and reads the status afterwards if another has gained its experts. Its drop of those experts waits for that read.
 
 ## Test
 
-`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the four tests after it, of which the last two are expected failures, in `tests/test_python_torch_moving_experts.py`.
+`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the five tests after it, of which the last two are expected failures, in `tests/test_python_torch_moving_experts.py`.

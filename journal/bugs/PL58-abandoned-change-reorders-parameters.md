@@ -17,7 +17,7 @@ The load thread added a prepared placement's experts to the model, and sorted th
 The model lists only the experts of the installed placement. The others are held outside of its modules, and follow its conversions and flags.
 A traversal of the parameters waits for the decision on a change of its process's slots, so one that follows `apply_placement` has the new order (PL53, CN87).
 
-After 10 s it asks the cluster instead. If a write through such a late traversal has missed the new experts, all processes raise until the previous placement is applied.
+After 10 s it asks the cluster instead. If a write through such a late traversal has missed the new experts, all processes raise until the previous placement is applied (PL72).
 
 ## Failed attempts
 
@@ -27,8 +27,12 @@ Keeping the order until the process's own approval left the case in which anothe
 
 A traversal can wait 10 s, and delays a move by up to 1 s. A process that lists its parameters before each pass thus loses 1 s in each change of its slots. In one run of 12 s with a kill and a pause under the rebalancer, it completed 15 passes, and 236 with version 0.3.0.
 
+In an independent retest on a loaded host, `generate` was 10-23% slower under the rebalancer, and 7-14% slower without it. `get_expert_parameters()` took 3-4 times the CPU time with wide experts. These figures include the fixes of PL55, PL60 and CN86.
+
+The fix caused PL68 to PL72.
+
 A traversal now shares PL60's open part with `get_expert_parameters()` also if the accesses are closer than the duration of the move, where PL55's error used to come.
 
 ## Test
 
-`test_abandoned_change_never_reorders_the_parameters` and the three tests after it in `tests/test_python_torch_moving_experts.py`, and `tests/test_python_torch_random_moves.py`.
+`test_abandoned_change_never_reorders_the_parameters` and the four tests after it in `tests/test_python_torch_moving_experts.py`, and `tests/test_python_torch_random_moves.py`.

@@ -25,6 +25,7 @@ class ParameterAccess:
         self._is_undecided = False  # The change is neither installed nor abandoned.
         self._is_deadline_renewed = False
         self._has_overdue_traversal = False
+        self._latest_layer = 0  # Of the latest traversal.
 
     @contextlib.contextmanager
     def exclude_changes(self) -> Iterator[None]:
@@ -38,14 +39,17 @@ class ParameterAccess:
         """Precedes a traversal of the parameters of `layer`, and waits for the decision on a
         change. A traversal that has begun in a lower layer continues with the same placement."""
         with self._condition:
-            if self._is_undecided and layer > 0 and time.monotonic() < self._approval_time:
+            start_time = time.monotonic()
+            is_continued, self._latest_layer = layer > self._latest_layer, layer
+            if self._is_undecided and is_continued and start_time < self._approval_time:
+                self._approval_time = start_time + _APPROVAL_DELAY
                 return
             self._wait_for_decision()
             # The requester of the change can return before this process has handled the switch.
             if self._is_undecided and not self._is_deadline_renewed and self._is_change_installed():
                 self.begin_change()
                 self._is_deadline_renewed = True
-                self._wait_for_decision()
+                self._wait_for_decision(start_time + _CHANGE_TIMEOUT)
             self._has_overdue_traversal |= self._is_undecided
             self._approval_time = time.monotonic() + _APPROVAL_DELAY
 
@@ -55,7 +59,11 @@ class ParameterAccess:
             self._is_undecided, self._is_deadline_renewed = True, False
 
     def delay_approval(self) -> None:
-        time.sleep(max(self._approval_time - time.monotonic(), 0))
+        with self._condition:
+            # Accesses that do not wait for the decision must not postpone it indefinitely.
+            deadline = max(self._approval_time, self._change_deadline)
+            while (timeout := min(self._approval_time, deadline) - time.monotonic()) > 0:
+                self._condition.wait(timeout)
 
     def record_decision(self) -> bool:
         """Returns whether a traversal has stopped waiting for this decision."""
@@ -70,6 +78,9 @@ class ParameterAccess:
             self._change_deadline = float("-inf")
             self.record_decision()
 
-    def _wait_for_decision(self) -> None:
-        while self._is_undecided and (timeout := self._change_deadline - time.monotonic()) > 0:
+    def _wait_for_decision(self, deadline: float = float("inf")) -> None:
+        while (
+            self._is_undecided
+            and (timeout := min(self._change_deadline, deadline) - time.monotonic()) > 0
+        ):
             self._condition.wait(timeout)

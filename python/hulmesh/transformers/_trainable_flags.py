@@ -78,12 +78,13 @@ class TrainableFlagExchange:
                         "requires_grad, so a process without experts there cannot get any"
                     )
             return
+        receivers, self._prepared_receivers = self._prepared_receivers, set()
+        if receivers and receivers & self._peers.find_unavailable_ranks():
+            self._add_late_receivers(receivers, masks)
         self._publish_masks(_MASKS_SUFFIX, None)
-        if self._prepared_receivers:
-            self._add_late_receivers(self._prepared_receivers, masks)
-        self._prepared_receivers = set()
-        if layers:
-            values = self._peers.read_marker_values(_LATE_MASKS_SUFFIX).values()
+        # A host connects its late marker before it closes the other, so this order finds one.
+        for suffix in (_MASKS_SUFFIX, _LATE_MASKS_SUFFIX) if layers else ():
+            values = self._peers.read_marker_values(suffix).values()
             self._copy_peer_flags(layers, [each[-1] for each in values if each])
 
     def _copy_peer_flags(self, layers: list[int], texts: list[str]) -> list[int]:
@@ -100,6 +101,8 @@ class TrainableFlagExchange:
     def _add_late_receivers(self, ranks: set[int], masks: list[int | None]) -> None:
         with self._receiver_lock:
             self._decision_masks = masks
+            with contextlib.suppress(Error):  # The placement is decided, so its load must follow.
+                self._publish_masks(_LATE_MASKS_SUFFIX, _format_masks(masks))
             is_running = bool(self._late_receivers)
             self._late_receivers = self._late_receivers | ranks
             if not is_running:

@@ -8,6 +8,7 @@ them would be ignored.
 import collections
 import functools
 import inspect
+import itertools
 import sys
 import traceback
 import weakref
@@ -67,31 +68,55 @@ class ExpertParameters(torch.nn.ParameterDict):
 class _ObservedParameters(dict[str, Any]):
     """PyTorch calls `items` for a module's own parameters before it lists those of its children."""
 
-    def __init__(self, on_traversal: Callable[[], None]) -> None:
+    def __init__(self, on_traversal: Callable[[], None] = lambda: None) -> None:
         super().__init__()
         self._on_traversal = on_traversal
+        self.traversal_count = 0
 
-    def items(self) -> Any:
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Omits `on_traversal`, since no placement changes a copy."""
+        return type(self), (), None, None, iter(super().items())
+
+    def report_traversal(self) -> None:
         if not torch.compiler.is_compiling():
             self._on_traversal()
+            self.traversal_count += 1
+
+    def items(self) -> Any:
+        self.report_traversal()
         return super().items()
 
 
 class LayerExperts(torch.nn.ModuleDict):
-    """A process's experts of one layer. Each traversal of their parameters first calls
+    """A process's experts of one layer. A traversal of their parameters or modules first calls
     `on_traversal`. `hidden_experts` are no submodules, but follow conversions such as `to`."""
+
+    _parameters: _ObservedParameters
 
     def __init__(self, on_traversal: Callable[[], None]) -> None:
         super().__init__()
         self.__dict__["_parameters"] = _ObservedParameters(on_traversal)
-        self._on_traversal = on_traversal
         self.hidden_experts: list[ExpertParameters] = []
 
-    def _apply(self, *arguments: Any, **options: Any) -> Any:
-        self._on_traversal()
-        for expert in self.hidden_experts:
-            expert._apply(*arguments, **options)
-        return super()._apply(*arguments, **options)
+    def named_modules(self, *arguments: Any, **options: Any) -> Iterator[Any]:
+        modules = super().named_modules(*arguments, **options)
+        traversal_count = self._parameters.traversal_count
+        yield from itertools.islice(modules, 1)
+        # `named_parameters` has reported its traversal when it got this module.
+        if self._parameters.traversal_count == traversal_count:
+            self._parameters.report_traversal()
+        yield from modules
+
+    def apply(self, fn: Callable[[torch.nn.Module], None]) -> Any:
+        self._parameters.report_traversal()
+        return super().apply(fn)
+
+    def _apply(self, fn: Callable[[Any], Any], recurse: bool = True) -> Any:
+        # The base class would report a second traversal of this layer.
+        self._parameters.report_traversal()
+        for expert in [*self.hidden_experts, *self.children()] if recurse else ():
+            expert._apply(fn)
+        return self
 
 
 _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()

@@ -1,0 +1,25 @@
+# PL68: a write after a traversal of one layer is lost
+
+## Found by
+
+An independent retest of the fix of PL58.
+
+## Symptom
+
+All processes took the `state_dict()` of a layer above 0 during a move, and wrote 0.6 s later. Passes then used the checkpoint's weights, with no error.
+
+## Cause
+
+Within 1 s of another access, any traversal of such a layer counted as its continuation. It neither waited for the decision nor delayed the approval.
+
+## Fix
+
+Only a layer above the previous one continues a traversal, and it postpones the approval by 1 s. The postponement ends 10 s into the change, and applies only if the process's slots change: other accesses do not wait, and could postpone it indefinitely.
+
+## Cost
+
+A slow traversal delays a move for its whole duration, up to 10 s.
+
+## Test
+
+`test_new_traversal_of_one_layer_waits_for_the_decision` and the two tests after it in `tests/test_python_torch_parameter_access.py`.

@@ -1,0 +1,21 @@
+# PL71: a traversal waits twice its timeout
+
+## Found by
+
+An independent retest of the fix of PL58.
+
+## Symptom
+
+A machine died during its drain. Its process's `state_dict()` blocked for 19.5 s, although the documented limit is 10 s.
+
+## Cause
+
+After 10 s the traversal found that the cluster had switched, and waited another 10 s for its process to handle that.
+
+## Fix
+
+The second wait ends 10 s after the start of the call. The next call waits for the remainder, since it must not list the previous placement while its process is about to handle the switch.
+
+## Test
+
+`test_traversal_waits_ten_seconds_for_a_switch_that_its_process_has_missed` in `tests/test_python_torch_parameter_access.py`.

@@ -1,0 +1,88 @@
+"""The waits that order a traversal of the parameters with a placement change, in virtual time."""
+
+import contextlib
+
+import pytest
+
+pytest.importorskip("transformers")
+
+from hulmesh.transformers import _parameter_access
+
+
+class VirtualClock(contextlib.nullcontext):
+    """Replaces the module `time` and a condition variable. `events` has (time, callback) pairs."""
+
+    def __init__(self):
+        super().__init__()
+        self.now, self.events = 0, []
+
+    def monotonic(self):
+        return self.now
+
+    def wait(self, timeout):
+        if self.events and self.events[0][0] <= self.now + timeout:
+            self.now, callback = self.events.pop(0)
+            callback()
+        else:
+            self.now += timeout
+
+    def sleep(self, duration):
+        deadline = self.now + duration
+        while self.now < deadline:
+            self.wait(deadline - self.now)
+
+    def notify_all(self):
+        pass
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = VirtualClock()
+    monkeypatch.setattr(_parameter_access, "time", clock)
+    return clock
+
+
+def create_access(clock, is_installed=False):
+    access = _parameter_access.ParameterAccess(lambda: is_installed)
+    access._condition = clock
+    return access
+
+
+def traverse_layers(access):
+    for layer in range(3):
+        access.order_traversal(layer)
+
+
+@pytest.mark.parametrize("layer", range(3))
+def test_new_traversal_of_one_layer_waits_for_the_decision(clock, layer):
+    access = create_access(clock)
+    traverse_layers(access)
+    access.begin_change()
+    clock.events = [(2, access.record_decision)]
+    access.order_traversal(layer)
+    assert clock.now == 2
+
+
+def test_continued_traversal_postpones_the_approval(clock):
+    access = create_access(clock)
+    access.order_traversal(0)
+    access.begin_change()
+    clock.events = [(0.75, lambda: access.order_traversal(2))]
+    access.delay_approval()
+    assert clock.now == 1.75
+
+
+def test_repeated_traversals_of_an_owner_do_not_postpone_a_new_replica(clock):
+    access = create_access(clock)
+    traverse_layers(access)
+    clock.events = [(index / 2, lambda: traverse_layers(access)) for index in range(100)]
+    access.delay_approval()
+    assert clock.now == 1
+
+
+def test_traversal_waits_ten_seconds_for_a_switch_that_its_process_has_missed(clock):
+    access = create_access(clock, is_installed=True)
+    access.begin_change()
+    clock.sleep(0.5)
+    traverse_layers(access)
+    assert clock.now == 10.5
