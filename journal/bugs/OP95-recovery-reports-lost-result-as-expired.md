@@ -1,8 +1,8 @@
-# OP95: after `recover`, a lost result of a live job counts as expired
+# OP95: after `recover`, a lost result of a formerly live job counts as expired (no bug)
 
 ## Found by
 
-A review of the fix of OP42. It was reproduced with the stores of a unit test, and not with processes.
+A review of the fix of OP42.
 
 ## Symptom
 
@@ -11,17 +11,22 @@ A fetch gave `ResultExpired`, and `lost_result_count` was 0.
 
 ## Cause
 
-The tracker tested only whether the skipped steps had displaced the result from the cluster's recent steps, and ignored its job's.
+The result has expired, as documented. A recovery ends all jobs (`docs/maintenance.md`), and a received result of an ended job is kept for
+`--retain-steps` further steps of the cluster (`docs/operations.md`). That many had committed, including the one that the log lacks.
 
 ## Fix
 
-They must have displaced it from both.
+None is needed.
+
+## Failed attempts
+
+The tracker also tested the window of the result's job. Independent testing with processes showed no effect, because the recovery's epoch erases these windows.
+The unit test had kept the job alive, which `recover` never does. Both were reverted.
 
 ## Cost
 
-If the job's end was in the lost entries, its expired results count as lost. The lost entries also had the jobs and outcomes of the skipped steps, so a
-received result still counts as expired if enough of them follow it that failed or belonged to other jobs.
+The outcomes of the skipped steps are among the entries that a recovery loses, so each counts as a commit, even if it failed.
 
 ## Test
 
-`RepairTest.RecoveryOfTheLogCountsALostResultThatTheWindowOfItsLiveJobRetains`.
+`RepairTest.RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHaveDisplaced` covers the rule.

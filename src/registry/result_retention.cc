@@ -56,17 +56,10 @@ bool ResultRetention::IsDisplacedBySkippedSteps(StepId step, const RangeSet& dec
     }
   }
   if (step_count == 0) return false;
-  const auto is_displaced = [&](const StepWindow& window, std::uint64_t max_step_count) {
-    std::uint64_t newer_step_count = step_count;
-    for (const StepRun& run : window.runs)
-      newer_step_count += count_newer_steps(run.steps.begin, run.steps.end);
-    return newer_step_count >= max_step_count;
-  };
-  return is_displaced(cluster_window_, limits_.cluster_step_count) &&
-         std::ranges::all_of(job_windows_, [&](const StepWindow& window) {
-           return !window.Overlaps({step, step + 1}) ||
-                  is_displaced(window, limits_.live_job_step_count);
-         });
+  for (const StepRun& run : cluster_window_.runs) {
+    step_count += count_newer_steps(run.steps.begin, run.steps.end);
+  }
+  return step_count >= limits_.cluster_step_count;
 }
 
 bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {

@@ -49,9 +49,7 @@ class ResultRetention {
   // Returns all recent steps, some of them twice.
   [[nodiscard]] std::vector<StepRun> ListRecentSteps() const;
   // Returns whether the steps of `decided_steps` that a recovery has skipped had already displaced
-  // `step` from the recent steps of the cluster and of its job, so that its holders have dropped
-  // its received results. Their jobs and outcomes are unknown, so each counts as a commit of that
-  // job.
+  // `step` from the cluster's recent steps, so that its holders have dropped its received results.
   [[nodiscard]] bool IsDisplacedBySkippedSteps(StepId step, const RangeSet& decided_steps) const;
   // An older step that is not recent has expired, even if no client has received its results.
   [[nodiscard]] StepId GetFirstUnexpiredStep() const { return first_unexpired_step_; }

@@ -263,31 +263,6 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 3, 0}));
 }
 
-TEST(RepairTest, RecoveryOfTheLogCountsALostResultThatTheWindowOfItsLiveJobRetains) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
-  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
-  cluster.Run();
-  // A third machine gets a temporary copy, and keeps the receipt.
-  cluster.Kill(1);
-  cluster.BeginEpoch();
-  cluster.Run();
-  cluster.Start(1);
-  cluster.BeginEpoch();
-  cluster.Run(std::chrono::seconds(10));
-  const JobId other_job = cluster.CreateJob();
-  for (int index = 0; index < 3; ++index) cluster.CommitStep(other_job, {3});
-  ResultRetention recovered_retention = cluster.registry.results;
-  recovered_retention.skipped_steps.Insert(cluster.CommitStep(other_job, {3}));
-  cluster.Run();
-  cluster.registry.results = recovered_retention;
-  cluster.RestartAll();
-  EXPECT_EQ(cluster.GetFetchStatus(3, step, 0), FetchStatus::kOk);
-  for (const MachineId id : {0, 1}) cluster.Wipe(id);
-  cluster.RestartAll();
-  EXPECT_EQ(cluster.GetFetchStatus(3, step, 0), FetchStatus::kLost);
-  EXPECT_EQ(cluster.GetCounts().value().lost_count, 1U);
-}
-
 TEST(RepairTest, CopiesInOneHalfOfALineAreRepairedWhenTheOtherHalfReturns) {
   TestStoreCluster cluster(MakeTestConfig("mesh:8x1x1"));
   for (MachineId id = 4; id < 8; ++id) cluster.Kill(id);
