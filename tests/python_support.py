@@ -102,6 +102,11 @@ def list_hosted_experts(client, machine):
     return slots[slots >= 0]
 
 
+def list_expert_sets(client):
+    machines = range(client.settings.machine_count)
+    return [set(list_hosted_experts(client, machine).tolist()) for machine in machines]
+
+
 def assert_refuses_only(rank_result, batch, experts, expert_fn=reference.run_builtin_expert):
     refused_slots = np.isin(batch[1], experts)
     refused = refused_slots.any(axis=1)

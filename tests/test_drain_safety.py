@@ -13,7 +13,7 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
-    list_hosted_experts,
+    list_expert_sets,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -133,10 +133,6 @@ def test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop(run_hulme
             assert len(client.fetch(step, 7).output) == 8
 
 
-def list_expert_sets(client):
-    return [set(list_hosted_experts(client, machine).tolist()) for machine in range(8)]
-
-
 def test_undrain_keeps_a_placement_from_between_two_drains(run_hulmesh):
     with (
         start_small_cluster(experts=8, placement=list(range(8))) as cluster,
@@ -253,4 +249,40 @@ def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped(run_hulmes
             run_hulmesh(*command)
             cluster.inject_fault("kill", machine=holder)
             wait_for_member_count(cluster, 7)
+            assert len(client.fetch(step, 7).output) == 8
+
+
+def corrupt_stored_results(data_directory):
+    """Flips a bit in every 400 bytes of each file that is large enough to hold a result."""
+    for path in filter(os.path.isfile, data_directory.rglob("*")):
+        with path.open("r+b") as file:
+            content = file.read(1 << 20).rstrip(b"\0")
+            if len(content) < 2000:
+                continue
+            for offset in range(300, len(content), 400):
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1]))
+
+
+def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt(run_hulmesh):
+    with start_small_cluster(replicas=3, hidden=64, allow_faults=True) as cluster:
+        step = commit_old_unclaimed_result(cluster)
+        corrupt_stored_results(cluster.state_dir / "machines/6/data")
+        cluster.inject_fault("kill", machine=7)
+        wait_until(lambda: cluster.get_status().get("lost_result_count"))
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines", 7)
+        assert run_hulmesh(*command, "--timeout=2", check=False).returncode == 1
+        # The tracker forgets the lost result.
+        cluster.inject_fault("restart", machine=6)
+        wait_until(lambda: cluster.get_status().get("lost_result_count") == 0)
+        wait_for_member_count(cluster, 7)
+        process = run_hulmesh(*command, "--timeout=30", check=False)
+        assert process.returncode == 1 and "unclaimed results" in process.stderr, process
+
+        cluster.inject_fault("restart", machine=7)
+        wait_for_member_count(cluster, 8)
+        run_hulmesh(*command)
+        cluster.inject_fault("kill", machine=7)
+        wait_for_member_count(cluster, 7)
+        with cluster.connect([]) as client:
             assert len(client.fetch(step, 7).output) == 8

@@ -11,6 +11,7 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     define_cluster_fixture,
+    list_expert_sets,
     list_hosted_experts,
     make_batches,
     run_scaling_expert,
@@ -35,18 +36,19 @@ def run_command(cluster, run_hulmesh):
     return run_for_machines
 
 
-def connect_static_worker(cluster, experts):
-    """Connects the worker of rank 0, which returns wrong rows for all but `experts`."""
+def connect_static_worker(cluster, experts, rank=0):
+    """Connects the worker of `rank`, which returns wrong rows for all but `experts`."""
 
     def run_expert(layer, expert, rows):
         return run_scaling_expert(layer, expert, rows) if expert in experts else np.zeros_like(rows)
 
-    return cluster.connect([0], expert_fn=run_expert, model_id="m")
+    return cluster.connect([rank], expert_fn=run_expert, model_id="m")
 
 
-def connect_other_workers(cluster, placement_fn=lambda *_: None):
+def connect_other_workers(cluster, placement_fn=lambda *_: None, excluded_rank=0):
+    ranks = [rank for rank in range(8) if rank != excluded_rank]
     return cluster.connect(
-        range(1, 8), expert_fn=run_scaling_expert, placement_fn=placement_fn, model_id="m"
+        ranks, expert_fn=run_scaling_expert, placement_fn=placement_fn, model_id="m"
     )
 
 
@@ -108,6 +110,8 @@ def test_undrain_restores_worker_that_started_with_additional_experts(cluster, r
 
 def test_worker_is_rejected_if_its_absent_machine_has_got_other_experts(cluster, run_command):
     with connect_other_workers(cluster) as client:
+        # Only machine 0 has experts 0 and 1, so `undrain` cannot omit them.
+        client.apply_placement([[0, 1, 3, *OTHER_SLOTS[1:-1], 2]])
         run_command("drain", 3)
         client.apply_placement([[7, -1, *OTHER_SLOTS]])
         with connect_static_worker(cluster, [7]) as worker:
@@ -145,3 +149,55 @@ def test_undrain_is_abandoned_for_a_worker_that_attaches_during_the_load(cluster
             process = undrain.result()
             check_tokens(cluster)
             assert "ranks [0] cannot load" in process.stderr
+
+
+@pytest.mark.parametrize("has_dead_machine", [False, True])
+def test_undrain_refuses_worker_that_started_for_the_experts_between_two_drains(
+    cluster, run_command, has_dead_machine
+):
+    with cluster.connect([]) as client:
+        client.apply_placement([[0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 0, 7, 0]])
+        initial = list_expert_sets(client)
+        if has_dead_machine:
+            cluster.inject_fault("kill", machine=7)
+            wait_for_member_count(cluster, 7)
+            run_command("drain", 2)
+            cluster.inject_fault("restart", machine=7)
+            wait_for_member_count(cluster, 8)
+            wait_until(lambda: not cluster.get_status()["down_links"])
+        else:
+            run_command("drain", 7)
+        current = list_expert_sets(client)
+    # The first drain has displaced one of this rank's replicas.
+    rank = next(rank for rank in range(8) if current[rank] and initial[rank] - current[rank])
+    with connect_other_workers(cluster, excluded_rank=rank) as client:
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [rank])
+        run_command("drain", rank)
+        with connect_static_worker(cluster, current[rank], rank):
+            expected = client.get_placement()
+            process = run_command("undrain", rank, check=False)
+            check_tokens(cluster)
+            assert process.returncode == 1 and f"ranks [{rank}] cannot load" in process.stderr
+            assert client.get_placement() == expected
+            run_command("undrain", rank, "--keep-placement")
+            check_tokens(cluster)
+
+
+def test_undrain_gives_a_dead_machine_no_replica_that_its_worker_lacks(
+    cluster, run_command, run_hulmesh
+):
+    options = {"expert_fn": run_scaling_expert, "model_id": "m"}
+    with cluster.connect(**options):
+        check_tokens(cluster)
+        run_command("drain", 3)
+        cluster.inject_fault("kill", machine=7)
+        wait_for_member_count(cluster, 7)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+    with cluster.connect(range(8), **options) as worker:
+        check_tokens(cluster)
+        run_command("undrain", 3)
+        assert list_expert_sets(worker) == [*({rank, rank + 1} for rank in range(7)), set()]
+        cluster.inject_fault("restart", machine=7)
+        wait_for_member_count(cluster, 8)
+        worker.serve(timeout=2)
+        check_tokens(cluster)

@@ -25,7 +25,7 @@ Comparing only the currently absent machines with `--copies` missed a holder tha
 
 One log entry after each change of the members. `drain` moves the experts and exits with 1 even if no such result exists, until the machine's older steps expire (`--retain-unclaimed`).
 That includes each dead machine with `--copies 1`, and an undrained one that stays absent after a restart of the cluster or a crash of `--copies` machines.
-A corrupt copy counts only once the root has recorded its removal, so one that is dropped just before its tracker dies is not seen.
+A corrupt copy counts only once the root has recorded its removal (OP98), so one that is dropped just before its tracker dies is not seen.
 
 ## Test
 

@@ -15,7 +15,7 @@ A placement gave a drained machine expert 7, and a worker without a callback sta
 ## Fix
 
 The registry records the experts of each worker without a callback: those of its machine when it first attached, plus those of later explicit placements.
-On an emptied, drained machine they are the ones that `undrain` restores, or its predecessor's if that had started for a placement during the drain.
+On an emptied, drained machine they are the ones that `undrain` restores (see OP96), or its predecessor's if that had started for a placement during the drain.
 The root abandons each computed placement that gives an attached worker another expert, and rejects a worker that got one while it was absent.
 A further drain no longer adds experts to those that are saved for a drained machine.
 

@@ -246,8 +246,11 @@ class Drainer {
                                                   PlacementState& state) const {
     const MachineSet drained = state.basis.drained - machines_;
     PlacementRows restored_rows = rows;
+    // `rows` omit the replicas that the workers of these machines lack.
+    const MachineSet absent_machines =
+        state.assigned_machines - state.status.members - state.basis.drained;
     if (const MachineSet lost_hosts = ListHosts(rows) - (state.serving_hosts - drained);
-        !lost_hosts.IsEmpty()) {
+        !lost_hosts.IsEmpty() || !absent_machines.IsEmpty()) {
       PlacementRows repaired_rows = RepairRows(rows, state, drained);
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);

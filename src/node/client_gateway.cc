@@ -120,10 +120,13 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case PlacementRequest::kType: {
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
       const PlacementTable& table = state_.registry.placements;
+      PlacementRows rows = is_before_drain
+                               ? state_.registry.static_experts.ComputeRowsToRestore(
+                                     table, state_.registry.workers, state_.registry.members)
+                               : table.GetCurrent().placement->GetRows();
       return clients_.SendMessage(
           connection, PlacementReply{request_id,
-                                     is_before_drain ? table.GetRowsBeforeDrain()
-                                                     : table.GetCurrent().placement->GetRows(),
+                                     std::move(rows),
                                      {table.GetCurrent().version, state_.record.drained},
                                      ListSlotLimits(state_),
                                      ListModelGroups(state_),

@@ -517,7 +517,7 @@ struct StatusReply {
 struct PlacementRequest {
   static constexpr auto kType = ClientMessageType::kPlacementRequest;
   std::uint64_t request_id = 0;
-  bool is_before_drain = false;  // Instead, PlacementTable::GetRowsBeforeDrain.
+  bool is_before_drain = false;  // Instead, StaticExpertTable::ComputeRowsToRestore.
   HULMESH_FIELDS(request_id, is_before_drain)
 };
 

@@ -12,8 +12,8 @@ struct EntryApplier {
     registry.epoch = record.epoch;
     registry.repairs.AddEpoch(registry.epochs.GetLatestRecord(), record);
     registry.epochs.AppendEpoch(record);
+    registry.static_experts.SetDraining(record.drained, registry.placements);
     registry.placements.SetDraining(record.drained, registry.workers);
-    registry.static_experts.SetDraining(record.drained);
     registry.retention.PinOutcomes(previous_members - registry.members,
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);

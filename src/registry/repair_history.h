@@ -12,7 +12,7 @@ struct RepairCompleted {
   HULMESH_FIELDS(sole_holders)
 };
 
-// An entry of the decision log: a result needs a copy again, although no machine has left.
+// An entry of the decision log: a result may have fewer copies than the departures explain.
 struct RepairResumed {
   HULMESH_FIELDS()
 };

@@ -89,6 +89,12 @@ void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) cons
   if (registry_.epoch != peers_.GetEpoch() || reports_.empty()) return;
   if (registry_.repairs.IsRepairComplete()) {
     if (!repairing_members_.IsEmpty()) entries.emplace_back(RepairResumed{});
+  } else if (!std::ranges::all_of(registry_.repairs.GetPeriods(),
+                                  &RepairHistory::Period::is_degraded) &&
+             std::ranges::any_of(
+                 reports_, [](const auto& entry) { return entry.second.counts.lost_count > 0; })) {
+    // A departed machine may have the last intact copy, which the tracker forgets at a restart.
+    entries.emplace_back(RepairResumed{});
   } else if (repairing_members_.IsEmpty() && reports_.size() == peers_.GetMembers().size()) {
     entries.emplace_back(RepairCompleted{ComputeSoleHolders(config_, registry_)});
   }
