@@ -54,7 +54,8 @@ def create_plain_gradients():
 @pytest.mark.parametrize(
     ("location", "has_barrier"),
     [
-        *((each, True) for each in ("first_layer", "second_layer", "experts", "head")),
+        pytest.param("first_layer", True, marks=pytest.mark.xfail(strict=True, reason="CN63")),
+        *((each, True) for each in ("second_layer", "experts", "head")),
         *((each, False) for each in ("second_layer", "head", "backward")),
     ],
 )
@@ -165,7 +166,8 @@ def test_skipped_batch_after_an_exception_before_the_first_layer_shifts_no_itera
     assert run_training_loop({(1, 0, 0): location}) == [[0]] * 2
 
 
-@pytest.mark.parametrize("has_barrier", [pytest.param(False, marks=expect_unpaired_passes), True])
+@expect_unpaired_passes
+@pytest.mark.parametrize("has_barrier", [False, True])
 @pytest.mark.parametrize("earlier_location", ["first_layer", "second_layer"])
 def test_second_exception_before_the_first_layer_fails_its_own_iteration(
     earlier_location, has_barrier
@@ -200,14 +202,10 @@ def test_exception_after_a_lockstep_evaluation_shifts_no_iteration(errors, passe
     assert failures == [expected] * 2
 
 
+@expect_unpaired_passes
 @pytest.mark.parametrize(
     ("iteration", "index", "location"),
-    [
-        (0, 0, "head"),
-        (1, 0, "head"),
-        (1, 1, "first_layer"),
-        pytest.param(1, 1, "caller", marks=expect_unpaired_passes),
-    ],
+    [(0, 0, "head"), (1, 0, "head"), (1, 1, "first_layer"), (1, 1, "caller")],
 )
 def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
     iteration, index, location
@@ -216,9 +214,8 @@ def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
     assert run_training_loop(errors, "FF", has_barrier=True) == [[iteration]] * 2
 
 
-@pytest.mark.parametrize(
-    "location", ["first_layer", pytest.param("head", marks=expect_unpaired_passes)]
-)
+@expect_unpaired_passes
+@pytest.mark.parametrize("location", ["first_layer", "head"])
 def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(location):
     def bypass_hooks(model):
         """PEFT calls `forward`."""
@@ -272,16 +269,7 @@ def test_process_that_repeats_a_call_alone_shifts_no_iteration(error_counts):
         run_model_ranks(cluster, check_rank, models, lockstep=True)
 
 
-@pytest.mark.parametrize(
-    ("rank_count", "late_rank"),
-    [
-        (2, 0),
-        (3, 2),
-        pytest.param(
-            2, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN89")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("rank_count", "late_rank"), [(2, 0), (3, 2), (2, 1)])
 def test_late_process_fails_the_pass_that_one_process_has_repeated(rank_count, late_rank):
     def check_rank(rank, model, barrier):
         barrier()
@@ -374,7 +362,10 @@ def restart_last_machine(cluster, rank, model, barrier):
 
 @pytest.mark.parametrize(
     ("fault", "fault_attempt"),
-    [("late", 1), ("exception", 1), pytest.param("exception", 0, marks=expect_unpaired_passes)],
+    [
+        ("late", 1),
+        *(pytest.param("exception", each, marks=expect_unpaired_passes) for each in range(2)),
+    ],
 )
 def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_attempt):
     def check_rank(rank, model, barrier):

@@ -19,24 +19,23 @@ The first dispatch of a pass has a label of its own, and a `TIMEOUT` or `REJECTE
 With several forward passes for each backward pass, two processes that are one pass apart would alternately repeat and raise for good. So a `MISMATCH` is raised if the process has run some, but fewer, passes than before its previous backward pass, and has had a failure since its last complete one. Both counts must also differ without their leading passes that have no gradients, such as a `lockstep` evaluation.
 
 Hooks on the model tell a process that has raised from one that is late: its pass has begun and not ended.
-For each pass that raised before its first dispatch, the process takes an empty step with another label before its next one. That step has the timeout that the others have seen, or commits if all have raised. If they still wait, they repeat their dispatch, which pairs with the process's next one.
-After an exception in the head, a first dispatch is repeated after one `TIMEOUT` if the iteration lacks forward passes.
 
 An exception in the experts' forward pass cancels the dispatch at once.
 
 ## What remains
 
-If a process raises before the first MoE layer and skips its batch without a collective, the iterations shift. It makes the same calls as one that repeats its call, which must pair with the others' waiting pass.
+If a process raises before the first MoE layer and skips its batch, the iterations shift, or with a collective each later pass times out. It makes the same calls as one that repeats its call, which must pair with the others' waiting pass.
 
 An exception in the caller's own code omits a call that no hook sees, so the process's calls are those of a late one (CN67). With a collective between retries each times out, and if it precedes the iteration's first pass and all skip the batch, the iterations shift. PEFT calls the model without its hooks, so its head counts as the caller's code.
 
-With several forward passes for each backward pass and no collective, an exception after a pass's last MoE layer shows only at the others' backward pass. A second exception before then can shift the iterations, since the others see one failure for both.
+With several forward passes for each backward pass and no collective, an exception after a pass's last MoE layer shows only at the others' backward pass. A second exception before then can shift the iterations, since the others see one failure for both. With a collective, each later pass times out.
 
 If a process raises before its first dispatch in the pass that reports a `JOIN` to the others, its next pass raises that too. A collective between retries then leaves it one call behind. Hiding the `JOIN` instead would let it miss the others' restart.
 
 ## Failed attempts
 
-The others raised the `MISMATCH` of the empty step, so that all could skip the batch without a collective. That broke programs that repeat the call, and was undone (CN89).
+A process took an empty step for each pass that had raised before its first dispatch, and repeated a first dispatch after one `TIMEOUT` if its head had raised within an iteration.
+Both broke programs that work in version 0.3.0, in two successive forms, and were undone (CN89).
 
 Excusing one timeout for each pass that had raised before its first step shifted the iterations if that process retried at once while another was late. Excusing only a timeout that names the process would shift them if all had raised and one was late.
 
@@ -44,11 +43,9 @@ Repeating a dispatch that had failed early with `TIMEOUT` twice in a row shifted
 
 Rejecting a step after each exception was not built. If a process raises in the model's head and the others then skip their backward pass, the rejection would fail their next pass.
 
-A count of the model's calls in the label was not built. The counts differ for good after an exception between two passes, so each failure would have to reset them. The empty step leaves the counting to the job's call index.
+A count of the model's calls in the label was not built. The counts differ for good after an exception between two passes, so each failure would have to reset them.
 
 ## Cost
-
-A process that repeats a call alone costs one failed step. If it does so after the others' timeout, it misses that failure (CN89).
 
 The nodes' message `UnnoticedCall` has one more field. With a collective between the attempts, the others wait for one `timeout`. An exception in the experts' backward pass fails the next pass too, on all processes.
 

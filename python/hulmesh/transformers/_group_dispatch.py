@@ -2,8 +2,6 @@
 
 A label tells whether a dispatch is the first of its pass, and its lowest bit whether the process
 records it for the backward pass. The label of a failed step thus shows what the others were doing.
-A pass that raises before its first dispatch gets an empty step instead, which takes the index of
-the others' dispatch if that has timed out. If they still wait, they repeat their dispatch.
 """
 
 import contextlib
@@ -22,7 +20,6 @@ from hulmesh.transformers._processes import _FINISH_LABEL
 _Result = TypeVar("_Result")
 
 _FIRST_LABEL = 2**64 - 2  # Above those of the backward steps, since a failure has the lowest label.
-_OMITTED_LABEL = _FIRST_LABEL - 1  # Of the empty step that replaces a first dispatch.
 _LABELED_FAILURES = (FailureReason.MISMATCH, FailureReason.REJECTED, FailureReason.TIMEOUT)
 _RESTART_FAILURES = (FailureReason.JOIN, FailureReason.OWNER_CHANGE)
 
@@ -41,15 +38,8 @@ def _is_within_pass(failure: StepFailed) -> bool:
     label = failure.minimum_label
     return (
         failure.reason in _LABELED_FAILURES
-        and 0 < label < _OMITTED_LABEL
+        and 0 < label < _FIRST_LABEL
         and label != _FINISH_LABEL
-    )
-
-
-def _is_caused_by_empty_step(failure: StepFailed, follows_join: bool) -> bool:
-    return failure.minimum_label == _OMITTED_LABEL and (
-        failure.reason == FailureReason.MISMATCH
-        or (failure.reason == FailureReason.JOIN and follows_join)
     )
 
 
@@ -70,7 +60,6 @@ class GroupDispatcher:
 
     def reject_batch(self, reason: str, layer: int, is_first_layer: bool) -> None:
         self._has_raised_join = False
-        self._passes.has_omitted_later_passes = False
         self._passes.begin_layers()
         label = _make_label(layer, is_first_layer)
         self._client.reject_step(f"rank {self._rank}: {reason}", label=label)
@@ -86,9 +75,7 @@ class GroupDispatcher:
         # A needless backward step would reject replicas, unless an earlier one has excluded them.
         if label == _FIRST_LABEL and self._client._trained_placement is None:
             self._recorded_layers.clear()
-        if label == _FIRST_LABEL:
-            self._replace_omitted_dispatches(layer)
-        elif _is_in_backward():
+        if _is_in_backward():
             self._passes.record_backward()
         self._passes.begin_layers()
 
@@ -110,32 +97,7 @@ class GroupDispatcher:
 
         return self._run_step(dispatch_once, label)
 
-    @torch.no_grad()
-    def _replace_omitted_dispatches(self, layer: int) -> None:
-        """Takes an empty step for each pass that has raised before its first dispatch."""
-
-        def take_empty_step() -> None:
-            self._client.exchange({}, layer, label=_OMITTED_LABEL)
-
-        while self._passes.omitted_count > 0:
-            self._passes.omitted_count -= 1
-            follows_join = self._has_raised_join
-            try:
-                self._run_step(take_empty_step, _FIRST_LABEL, is_empty=True)
-            except StepFailed as failure:
-                has_late_process = (
-                    failure.reason == FailureReason.TIMEOUT
-                    and failure.minimum_label == _OMITTED_LABEL
-                )
-                if has_late_process or (failure.reason in _RESTART_FAILURES and not follows_join):
-                    # All processes must see it, and then continue from a common point.
-                    self._passes.omitted_count = 0
-                    self._passes.begin_layers()
-                    raise
-
-    def _run_step(
-        self, take_step: Callable[[], _Result], label: int, is_empty: bool = False
-    ) -> _Result:
+    def _run_step(self, take_step: Callable[[], _Result], label: int) -> _Result:
         """Repeats `take_step` until it succeeds, or has a failure that belongs to its pass."""
         follows_join, self._has_raised_join = self._has_raised_join, False
         causes: set[str] = set()
@@ -143,11 +105,6 @@ class GroupDispatcher:
             try:
                 return take_step()
             except StepFailed as failure:
-                if label == _FIRST_LABEL and _is_caused_by_empty_step(failure, follows_join):
-                    if not is_empty:
-                        continue  # The next dispatch of the process that raised pairs with this.
-                    self._has_raised_join = failure.reason == FailureReason.JOIN
-                    raise
                 # A cause recurs if a process has raised without the outcome, and begun a new pass.
                 cause = str(failure).partition(": ")[2]
                 if not self._handle_failure(failure, label, follows_join) or cause in causes:
@@ -161,8 +118,6 @@ class GroupDispatcher:
                     with contextlib.suppress(OutcomeUnknown):
                         self._client.synchronize(timeout=0)
                 raise
-            finally:
-                self._passes.has_omitted_later_passes = False
 
     def _handle_failure(self, failure: StepFailed, label: int, follows_join: bool) -> bool:
         """Returns whether to repeat the dispatch with `label`."""
@@ -178,11 +133,7 @@ class GroupDispatcher:
         if label != _FIRST_LABEL:
             return False
         passes = self._passes
-        if _is_within_pass(failure):
-            # Between the passes of one iteration, this process must restart as the others do.
-            is_shifted = passes.may_be_shifted and passes.expects_forward_pass()
-            is_repeated = not (is_mismatch and is_shifted)
-        else:
-            is_repeated = reason == FailureReason.TIMEOUT and passes.has_omitted_later_passes
+        # Between the passes of one iteration, this process must restart as the others do.
+        is_shifted = passes.may_be_shifted and passes.expects_forward_pass()
         passes.restart_iteration()
-        return is_repeated
+        return _is_within_pass(failure) and not (is_mismatch and is_shifted)

@@ -26,8 +26,6 @@ class PassTracker:
     """A pass that has not ended when the next one begins has raised."""
 
     def __init__(self) -> None:
-        self.omitted_count = 0  # Of first dispatches, by passes that raised before them.
-        self.has_omitted_later_passes = False  # Of an iteration, by raising after the last layer.
         # Whether a failure may have left the others at another pass of their iteration.
         self.may_be_shifted = False
         self._stage = _Stage.IDLE
@@ -37,12 +35,9 @@ class PassTracker:
 
     def begin_pass(self, has_steps: bool) -> None:
         if self._stage == _Stage.AFTER_LAYERS:
-            is_first_iteration = self._previous_counts is None and self._counts.since_gradient > 0
-            self.has_omitted_later_passes = is_first_iteration or self.expects_forward_pass()
             self.restart_iteration()
             self.may_be_shifted = False  # This exception explains the others' next failure.
         elif self._stage != _Stage.IDLE:
-            self.omitted_count += self._stage == _Stage.BEFORE_LAYERS
             self.restart_iteration()
         self._stage = _Stage.BEFORE_LAYERS if has_steps else _Stage.IDLE
         self._has_gradient = torch.is_grad_enabled()
