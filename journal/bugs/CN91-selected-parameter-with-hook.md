@@ -23,6 +23,8 @@ Asking without an edge to the parameter: autograd denies each node outside the g
 
 At first, only a prehook of the parameter's node told the wrappers whether there was a gradient. The direct accumulation runs no prehook, so a post-accumulate hook ran only in the first iteration. It now sets that flag itself.
 
+The hooks were first wrapped before the expert calls, which missed one that the function registers. The wrapper also raised for a parameter that had been frozen since the forward pass.
+
 ## Cost
 
 The hooks of such a parameter stay wrapped.

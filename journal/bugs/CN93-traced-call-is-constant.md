@@ -14,7 +14,7 @@ They see only PyTorch's operations, and `run_eagerly` stops only `torch.compile`
 
 ## Fix
 
-A call that starts a step raises `InvalidArgument` under either tracer.
+A call that starts a step raises `InvalidArgument` under either tracer. The exception is a call inside an autograd function, which `torch.jit.trace` records as a whole; it still raises in inference mode.
 
 ## Failed attempts
 

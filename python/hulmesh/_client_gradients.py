@@ -11,6 +11,7 @@ import torch
 
 from hulmesh import _gradients
 from hulmesh._arrays import Array
+from hulmesh._autograd_graphs import list_nodes
 from hulmesh._expert_parameters import find_expert_parameters
 from hulmesh._gradients import Tensors
 from hulmesh._parameter_inputs import ParameterInputs
@@ -278,13 +279,14 @@ def _record_exchange(
                 label=_BACKWARD_LABEL,
             )
             try:
-                parameters.begin_backward()
+                parameters.check_versions()
                 terms = {
                     rank: _run_deterministic_experts(
                         function, layer, handle[rank], client._worker.device
                     )
                     for rank in client.ranks
                 }
+                parameters.select_parameters()
             except Exception as error:
                 handle.cancel()
                 client.reject_step(f"the backward pass failed: {error}", label=_BACKWARD_LABEL)
@@ -293,7 +295,12 @@ def _record_exchange(
             if result.lost_ranks:
                 raise RankLost(f"ranks {result.lost_ranks} were lost in the backward pass")
             outputs = [result[rank].output for rank in client.ranks]
-        if not torch.autograd._is_checkpoint_valid():  # The caller has selected the inputs.
+        nodes = []
+        for rank in (each for each in client.ranks if len(terms[each]) > 0):
+            received = handle[rank]
+            nodes += list_nodes(terms[rank], {received.x.grad_fn, received.topk_weights.grad_fn})
+        has_selected_inputs = not torch.autograd._is_checkpoint_valid()
+        if has_selected_inputs or parameters.can_return_gradients(nodes):
             return parameters.compute_selected_gradients(outputs, gradients, leaves)
         torch.autograd.backward(outputs, gradients)
         return [each.grad for each in leaves] + [None] * len(parameters.inputs)

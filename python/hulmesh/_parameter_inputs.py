@@ -7,6 +7,7 @@ from typing import Any
 import torch
 from torch.autograd.graph import get_gradient_edge
 
+from hulmesh._autograd_graphs import list_leaves
 from hulmesh._gradients import Tensors, make_link
 from hulmesh.errors import Error
 
@@ -22,6 +23,8 @@ def _wrap_hook(hook: Any, takes_parameter: bool) -> Any:
     def call_hook(tensor: Any) -> Any:
         has_gradient = tensor is not None
         if takes_parameter:
+            if not tensor.requires_grad:  # Frozen since the forward pass.
+                return None
             has_gradient = get_gradient_edge(tensor).node.metadata.get(_HAS_GRADIENT_KEY, True)
         return hook(tensor) if has_gradient else None
 
@@ -52,8 +55,7 @@ class ParameterInputs:
         self._versions = [(each, each._version) for each in self.inputs if not each.is_inference()]
         self._selected: Tensors = []  # Those that the running backward pass differentiates.
 
-    def begin_backward(self) -> None:
-        """Raises if the running backward pass cannot have the right gradients."""
+    def check_versions(self) -> None:
         for parameter, version in self._versions:
             if parameter._version != version:
                 # No error, since the gradients need not depend on the written elements.
@@ -64,6 +66,9 @@ class ParameterInputs:
                     RuntimeWarning,
                     stacklevel=1,
                 )
+
+    def select_parameters(self) -> None:
+        """Must follow the calls of the expert function, which may register hooks."""
         self._selected = []
         for parameter in (each for each in self.inputs if each.requires_grad):
             if _has_hooks(parameter):
@@ -77,6 +82,18 @@ class ParameterInputs:
                         "use backward"
                     ) from None
             self._selected.append(parameter)
+
+    def can_return_gradients(self, nodes: list[Any]) -> bool:
+        """Returns whether `autograd.grad` is equivalent to `backward` for the experts' `nodes`.
+
+        After a nested `backward`, the caller's pass runs the hooks of each gradient accumulator a
+        second time, such as those of DistributedDataParallel.
+        """
+        return (
+            not any(isinstance(each, torch.autograd.function.BackwardCFunction) for each in nodes)
+            and not any(each._backward_hooks for each in self._selected)
+            and set(list_leaves(nodes)) <= set(self._selected)
+        )
 
     def compute_selected_gradients(
         self, outputs: Tensors, gradients: Tensors, leaves: Tensors

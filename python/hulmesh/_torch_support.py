@@ -49,7 +49,11 @@ def is_tracing() -> bool:
     if (torch := get_imported_torch()) is None:
         return False
     proxy_key = torch._C._TorchDispatchModeKey.PROXY
-    if torch.jit.is_tracing() or torch._C._get_dispatch_mode(proxy_key) is not None:
+    # `torch.jit.trace` records an autograd function, which disables forward-mode gradients, as a
+    # call of its Python code. Inference mode disables them too.
+    if torch.jit.is_tracing():
+        return torch._C._is_fwd_grad_enabled() or torch.is_inference_mode_enabled()
+    if torch._C._get_dispatch_mode(proxy_key) is not None:
         return True
     # All threads share the modes of `pre_dispatch=True`, but not its dispatch key.
     return (
