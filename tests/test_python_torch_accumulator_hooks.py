@@ -17,6 +17,7 @@ class ScalingLayer(torch.nn.Module):
     def __init__(self, cluster):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.full((64,), 2.0))
+        self.input_scale = torch.nn.Parameter(torch.ones(64))
         self.before_expert_call = lambda: None
         self.client = cluster.connect(tensors=True, expert_fn=self.run_expert)
 
@@ -25,7 +26,8 @@ class ScalingLayer(torch.nn.Module):
         return rows * self.weight.bfloat16()
 
     def forward(self, x):
-        batch = (x.bfloat16(), torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
+        rows = (x * self.input_scale).bfloat16()
+        batch = (rows, torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
         return self.client.exchange({0: batch})[0].output
 
 

@@ -37,9 +37,7 @@ def _is_within_pass(failure: StepFailed) -> bool:
     """Returns whether a process's call in the failed step followed others of the same pass."""
     label = failure.minimum_label
     return (
-        failure.reason in _LABELED_FAILURES
-        and 0 < label < _FIRST_LABEL
-        and label != _FINISH_LABEL
+        failure.reason in _LABELED_FAILURES and 0 < label < _FIRST_LABEL and label != _FINISH_LABEL
     )
 
 
