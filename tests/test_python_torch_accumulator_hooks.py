@@ -116,6 +116,7 @@ def test_trace_records_an_autograd_function_that_calls_exchange(layer):
         def forward(context, x):
             return layer(x)
 
+    layer.requires_grad_(False)
     with torch.no_grad():
         traced = torch.jit.trace(lambda x: x + Wrapper.apply(x), torch.ones(1, 64))
         assert traced(torch.full((1, 64), 5.0)).tolist() == [[15] * 64]
