@@ -1,7 +1,11 @@
 """Each stage of a rotation has a way to the cluster's current credentials."""
 
+import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from python_support import wait_until
 
@@ -56,16 +60,24 @@ def test_host_that_resumes_after_a_rotation_stays_out(create_hosts, tmp_path):
     assert hosts.get_status()["dead_machines"] == [2]
 
 
-def test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late(create_hosts, tmp_path):
+@pytest.fixture
+def hosts(create_hosts):
     hosts = create_hosts("--torus=1x1x5", "--replicas=5", a="z=0-2 etcd", b="z=3", c="z=4")
     hosts.start_all()
     hosts.create_credentials("new_keys")
+    return hosts
+
+
+def inject_neighbor_faults(hosts, kind):
     for name, machine in (("b", 3), ("c", 4)):
-        hosts.run(name, "fault", "pause", f"--machine={machine}")
+        hosts.run(name, "fault", kind, f"--machine={machine}")
+
+
+def test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late(hosts, tmp_path):
+    inject_neighbor_faults(hosts, "pause")
     wait_until(lambda: hosts.get_status().get("member_count") == 3)
     hosts.rotate("a", "new_keys")
-    for name, machine in (("b", 3), ("c", 4)):
-        hosts.run(name, "fault", "resume", f"--machine={machine}")
+    inject_neighbor_faults(hosts, "resume")
     hosts.assert_refused("b", "`hulmesh down`", "rotate", "--credentials", tmp_path / "new_keys")
     hosts.create_credentials("next_keys")
     with ThreadPoolExecutor() as executor:
@@ -79,3 +91,48 @@ def test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late(create_
     hosts.run_step("b")
     time.sleep(2)  # An epoch would admit host c by then.
     assert hosts.get_status()["dead_machines"] == [4]
+
+
+def test_rotation_fails_while_an_absent_host_accepts_both_credentials(
+    hosts, hulmesh_path, tmp_path
+):
+    rotation = ("rotate", "--credentials", tmp_path / "new_keys")
+    command = [hulmesh_path, *rotation, "--state-dir", tmp_path / "b"]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as process:
+        try:
+            assert process.stdout.readline() == "this host accepts the new credentials\n"
+            process.send_signal(signal.SIGSTOP)
+            inject_neighbor_faults(hosts, "pause")
+            wait_until(lambda: hosts.get_status().get("member_count") == 3)
+            hosts.assert_refused("a", "hosts b still accept the old", *rotation)
+            hosts.assert_refused("a", "--ignore-host=x", *rotation, "--ignore-host=x")
+            hosts.run("a", *rotation, "--ignore-host=b")
+            process.send_signal(signal.SIGCONT)
+            assert "`hulmesh down`" in process.communicate(timeout=60)[0]
+            assert process.returncode == 1
+        finally:
+            process.kill()
+    hosts.run("b", "down")
+    hosts.run("c", "fault", "resume", "--machine=4")
+    hosts.rotate("b", "new_keys")
+    hosts.run("b", "up")
+    assert "hosts c were absent" in hosts.rotate("a", "new_keys")[0]
+    time.sleep(2)  # An epoch would admit host c by then.
+    assert hosts.get_status()["dead_machines"] == [4]
+
+
+@pytest.mark.xfail(reason="OP117", raises=pytest.fail.Exception, strict=True)
+def test_old_credentials_do_not_return_with_a_host_whose_stage_is_unrecorded(hosts, tmp_path):
+    for name in "bca":
+        hosts.run(name, "down")
+    rotation = ("rotate", "--credentials", tmp_path / "new_keys")
+    hosts.assert_refused("b", "unfinished after 1 s", *rotation, "--timeout=1")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status().get("member_count") == 3)
+    hosts.run("a", *rotation)
+    for name in "bc":
+        hosts.run(name, "up", "--no-wait", check=False)
+    with pytest.raises(AssertionError):
+        wait_until(lambda: hosts.get_status().get("member_count") == 5)

@@ -11,6 +11,7 @@ import pytest
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
+    compute_slot_terms,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -26,15 +27,31 @@ sys.path = {sys.path!r}
 import hulmesh
 from python_support import combine_slot_terms, make_batches
 
-with hulmesh.connect(sys.argv[1], [2], world=range(3)) as client:
+rank, token_count = map(int, sys.argv[2:])
+with hulmesh.connect(sys.argv[1], [rank], world=range(3)) as client:
     combine_slot_terms(client, client.dispatch({{}}))
-    handle = client.dispatch(make_batches(client, 30), timeout=5)
+    handle = client.dispatch(make_batches(client, token_count), timeout=5)
     print("dispatched", flush=True)
     sys.stdin.read()
     try:
         combine_slot_terms(client, handle)
     except hulmesh.StepFailed as error:
         print(error.reason.name)
+"""
+PAUSING_WORKER_SCRIPT = f"""
+import signal, sys
+sys.path = {sys.path!r}
+import hulmesh
+from python_support import run_scaling_expert
+
+def load_experts(rank, experts):
+    if len(experts[0]) > 0:
+        print("loading", flush=True)
+        signal.raise_signal(signal.SIGSTOP)
+
+with hulmesh.connect(sys.argv[1], [2, 3], expert_fn=run_scaling_expert, load_fn=load_experts):
+    print("connected", flush=True)
+    sys.stdin.read()
 """
 
 
@@ -56,17 +73,24 @@ def list_blocked_changes(cluster):
     return [problem["message"] for problem in problems if problem["kind"] == "blocked_placement"]
 
 
-def test_dispatch_of_a_paused_client_fails_and_blocks_no_later_change(cluster):
-    command = [sys.executable, "-c", DISPATCH_SCRIPT, cluster.state_dir]
+@pytest.mark.parametrize("has_combined", [False, True])
+def test_dispatch_of_a_paused_client_fails_and_blocks_no_later_change(cluster, has_combined):
+    """With `has_combined`, only the live client has tokens, and it waits in its combine."""
+    ranks, peer_arguments = ([0, 2], ["1", "0"]) if has_combined else ([0, 1], ["2", "30"])
+    command = [sys.executable, "-c", DISPATCH_SCRIPT, cluster.state_dir, *peer_arguments]
     with (
-        cluster.connect([0, 1], world=range(3), **WORKER_OPTIONS) as client,
+        ThreadPoolExecutor() as executor,
+        cluster.connect(ranks, world=range(3), **WORKER_OPTIONS) as client,
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as peer,
     ):
         try:
             combine_slot_terms(client, client.dispatch({}))
-            handle = client.dispatch({}, timeout=5)
+            handle = client.dispatch(make_batches(client, 30) if has_combined else {}, timeout=5)
             assert len(handle[0].x) > 0 and peer.stdout.readline() == "dispatched\n"
             peer.send_signal(signal.SIGSTOP)
+            if has_combined:
+                terms = {rank: compute_slot_terms(each) for rank, each in handle.items()}
+                executor.submit(client.combine, terms, handle, timeout=100)
             client.apply_placement(PLACEMENTS[1])
             client.apply_placement(PLACEMENTS[0], timeout=20)
             assert cluster.get_status()["placement_version"] == 2
@@ -86,7 +110,7 @@ def test_slow_dispatch_commits_and_status_names_its_ranks(cluster, options):
         handle = client.dispatch(batches, timeout=5)
         client.apply_placement(PLACEMENTS[1])
         [message] = wait_until(lambda: list_blocked_changes(cluster))
-        assert message.endswith("for open steps of ranks 0")
+        assert message.endswith("tokens of ranks 0, which any rank of their jobs can delay")
         assert_results_equal(
             combine_slot_terms(client, handle), batches, expert_fn=run_scaling_expert
         )
@@ -139,3 +163,29 @@ def test_rebalancer_repairs_two_deaths_in_a_row(has_open_handle):
             assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
         finally:
             worker.close(wait=False)
+
+
+@pytest.mark.xfail(reason="PL81", strict=False)
+def test_repair_does_not_wait_for_a_worker_that_is_paused_in_its_load():
+    flags = {"experts": 4, "top_k": 2, "rebalance_slots": 4, "expert_mode": "client"}
+    with (
+        start_small_cluster("2x2x1", placement=PLACEMENTS[0], **flags) as cluster,
+        subprocess.Popen(
+            [sys.executable, "-c", PAUSING_WORKER_SCRIPT, cluster.state_dir],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        ) as worker,
+    ):
+        try:
+            assert worker.stdout.readline() == "connected\n"
+            with cluster.connect([0], **WORKER_OPTIONS) as client:
+                batches = make_batches(client, 30)
+
+                def has_refusals():
+                    return client.exchange(batches, allow_refused=True)[0].refused.any()
+
+                assert has_refusals() and worker.stdout.readline() == "loading\n"
+                wait_until(lambda: not has_refusals(), timeout=8)
+        finally:
+            worker.kill()

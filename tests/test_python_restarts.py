@@ -544,17 +544,23 @@ def test_lost_step_is_not_raised_after_the_job_has_resumed_from_a_failure(
     assert client.synchronize() == [0]
 
 
-def test_synchronize_names_the_dead_machine_that_prevents_resuming(cluster, clients):
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [("kill", r"cannot resume .*disconnected ranks: \[1\]"), ("pause", "machines are paused")],
+)
+def test_synchronize_names_the_dead_machine_that_prevents_resuming(
+    cluster, clients, fault, message
+):
     client, peer = clients
     client.submit({}, layer=0)
     peer.submit({}, layer=1)
     for each in clients:
         with pytest.raises(hulmesh.StepFailed, match="layer=1"):
             each.synchronize()
-    cluster.inject_fault("kill", machine=1)
+    cluster.inject_fault(fault, machine=1)
     wait_for_member_count(cluster, 3)
     assert client.exchange({}).lost_ranks == [1]
     with pytest.raises(hulmesh.OutcomeUnknown):
         peer.exchange({}, timeout=0.5)
-    with pytest.raises(hulmesh.StepFailed, match=r"cannot resume .*disconnected ranks: \[1\]"):
+    with pytest.raises(hulmesh.StepFailed, match=message):
         peer.synchronize()

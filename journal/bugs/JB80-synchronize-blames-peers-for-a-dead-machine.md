@@ -14,7 +14,7 @@ After `synchronize`, a client learns the index of its next call only from its ow
 
 ## Fix
 
-The message names the disconnected ranks.
+The message names the disconnected ranks. A paused or cut-off machine stays connected, so the message about the peers names that cause too.
 Each call still takes its whole timeout and raises `OutcomeUnknown`: it has no index, so no step exists in which it could be reported lost. The peers do not wait, and the rank joins when its machine returns.
 
 ## Cost

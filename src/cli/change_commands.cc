@@ -18,6 +18,7 @@ struct ChangeArguments {
   std::filesystem::path state_directory;
   int timeout_seconds = 600;
   std::filesystem::path credentials_directory;
+  std::vector<std::string> ignored_hosts;
   int member = 0;
   bool only_prepares = false;
   bool accepts_loss = false;
@@ -41,6 +42,7 @@ void RunRotate(const ChangeArguments& arguments) {
   const std::vector<std::string> absent_hosts = RotateCredentials(
       arguments.state_directory, {.credentials_directory = arguments.credentials_directory,
                                   .timeout = std::chrono::seconds(arguments.timeout_seconds),
+                                  .ignored_hosts = arguments.ignored_hosts,
                                   .report_progress = [](const std::string& message) {
                                     fmt::print("{}\n", message);
                                     std::fflush(stdout);
@@ -91,6 +93,8 @@ CommandRunner DefineRotate(CLI::App& command) {
       .add_option("--credentials", arguments->credentials_directory,
                   "Directory written by `hulmesh credentials`")
       ->required();
+  command.add_option("--ignore-host", arguments->ignored_hosts,
+                     "A host that began this rotation and is gone for good");
   AddTimeoutOption(command, *arguments);
   return MakeRunner(arguments, RunRotate);
 }

@@ -680,7 +680,8 @@ ClientSession::SynchronizeResult ClientSession::Synchronize(std::uint64_t last_s
       call->failure_ = {
           FailureCode::kTimeout,
           ranks_.FindServingRank()
-              ? "timeout: the other ranks have not resumed the job"
+              ? "timeout: the other ranks have not resumed the job, or this client's machines are "
+                "paused or cut off"
               : fmt::format("timeout: this client cannot resume its job ({})", ranks_.Describe())};
       errors_.AddError(call);
       numbering_.SetNeedsJoin(true);

@@ -42,6 +42,7 @@ constexpr Duration kPollIntervalPerHost = 2ms;
 constexpr Duration kStoreTimeout = 3s;
 // A handshake keeps its keys for up to 3 s, and an epoch admits a new link within another 2 s.
 constexpr Duration kAdmissionTime = 6s;
+constexpr Duration kLateRotationTimeout = 5s;
 constexpr std::size_t kMaxNameCount = 8;
 
 class CredentialRotator {
@@ -52,6 +53,11 @@ class CredentialRotator {
     std::ignore = LockWhenFree();  // Also checks the user.
     ValidateCredentials(options.credentials_directory, deployment_.ListEtcdIps());
     target_ = LoadLinkKey(options.credentials_directory);
+    for (const std::string& name : options.ignored_hosts) {
+      Require(std::ranges::any_of(ListAllHosts(),
+                                  [&](int host) { return deployment_.GetHostName(host) == name; }),
+              "--ignore-host={} is not a host of this cluster", name);
+    }
   }
 
   std::vector<std::string> Rotate() {
@@ -62,11 +68,14 @@ class CredentialRotator {
       RestartOutdatedMembers(stage);
       PublishStage(stage);
       options_.report_progress(fmt::format("this host {}", Describe(stage)));
-      WaitForBarrier(stage);
+      const bool has_cluster_finished = WaitForBarrier(stage);
       if (stage == RotationStage::kFinished) break;
+      // This process may have been paused, or cut off, while the others finished.
+      if (has_cluster_finished) RequireNoOutdatedLinks();
     }
     // Only now may the members' certificates be able to have DNS names.
     if (!deployment_.GetLocalEtcdMembers().empty()) AnnounceHostToQuorum(state_directory_, config_);
+    RequireNoPartialRotations();
     std::vector<std::string> names;
     Retry([&] {
       names = ListLaggingHosts(ListAllHosts(), RotationStage::kFinished);
@@ -220,10 +229,12 @@ class CredentialRotator {
     });
   }
 
-  void WaitForBarrier(RotationStage stage) {
+  // Returns whether the barrier of the last stage was found.
+  bool WaitForBarrier(RotationStage stage) {
+    EtcdGateway::Entry barrier;
     Time complete_time = kNever;  // Since when all required hosts have reached `stage`.
     Retry([&]() -> std::string {
-      const EtcdGateway::Entry barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
+      barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
       if (HasReached(barrier.value, stage)) return "";
       if (deployment_.GetLocalEtcdMembers().empty() && ReadClock() < deadline_) {
         return "the other hosts are behind";
@@ -240,6 +251,32 @@ class CredentialRotator {
                  ? ""
                  : "another host has written the barrier";
     });
+    return HasReached(barrier.value, RotationStage::kFinished);
+  }
+
+  // A host with both credentials can rejoin, and then links hosts with only the old ones. One that
+  // is rotating late gets kLateRotationTimeout to finish.
+  void RequireNoPartialRotations() {
+    const Time deadline = std::min(deadline_, ReadClock() + kLateRotationTimeout);
+    std::vector<std::string> names;
+    Retry([&] {
+      names.clear();
+      auto records = GetGateway().ReadKeys(kHostPrefix);
+      for (const int host : ListAllHosts()) {
+        const std::string& record = records[kHostPrefix + std::to_string(host)].value;
+        if (HasReached(record, RotationStage::kAccepting) &&
+            !HasReached(record, RotationStage::kFinished) &&
+            std::ranges::count(options_.ignored_hosts, deployment_.GetHostName(host)) == 0) {
+          names.push_back(deployment_.GetHostName(host));
+        }
+      }
+      return names.empty() || ReadClock() >= deadline ? "" : "another host has not finished";
+    });
+    Require<Error>(names.empty(),
+                   "this host has finished, but hosts {} still accept the old credentials beside "
+                   "the new ones, and can rejoin; run `hulmesh down`, this command and `hulmesh "
+                   "up` there, or pass --ignore-host for each that is gone for good",
+                   fmt::join(names, ", "));
   }
 
   [[nodiscard]] std::set<int> ListAllHosts() const {

@@ -14,6 +14,7 @@ struct RotationOptions {
   std::filesystem::path credentials_directory;  // The new credentials.
   std::filesystem::path executable = "/proc/self/exe";
   Duration timeout = std::chrono::minutes(10);
+  std::vector<std::string> ignored_hosts;  // Names of hosts that never return.
   std::function<void(const std::string&)> report_progress;
 };
 
@@ -22,7 +23,8 @@ struct RotationOptions {
 // has finished the previous one, so all of them must call this together. No node restarts.
 //
 // Returns the names of the hosts that were absent. Throws Error at the timeout, and the cluster
-// then serves in a stage from which another call continues. The process must ignore SIGPIPE.
+// then serves in a stage from which another call continues. Also throws Error if an absent host,
+// other than `ignored_hosts`, accepts both credentials. The process must ignore SIGPIPE.
 std::vector<std::string> RotateCredentials(const StateDirectory& state_directory,
                                            const RotationOptions& options);
 

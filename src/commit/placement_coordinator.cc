@@ -277,12 +277,11 @@ std::string PlacementCoordinator::DescribeLostHost(const MachineSet& serving_hos
       const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
       if (std::ranges::any_of(hosts, has_failed) && std::ranges::none_of(hosts, is_serving) &&
           std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
-        return fmt::format(
-            "expert {} of layer {} would be only on machines {}, which do not serve{}", expert,
-            layer, MachineSet(hosts).ToString(),
-            HasHostIn(hosts, registry_.workers.GetAttachedMachines())
-                ? fmt::format(" the model of workers {}", serving_hosts.ToString())
-                : "");
+        return fmt::format("expert {} of layer {} would be only on machines {}, {}{}", expert,
+                           layer, MachineSet(hosts).ToString(), kLostHostErrorText,
+                           HasHostIn(hosts, registry_.workers.GetAttachedMachines())
+                               ? fmt::format(" the model of workers {}", serving_hosts.ToString())
+                               : "");
       }
     }
   }

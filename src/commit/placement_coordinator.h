@@ -11,6 +11,9 @@
 
 namespace hulmesh {
 
+// Part of the error of a change that would take an expert's last serving host.
+inline constexpr const char* kLostHostErrorText = "which do not serve";
+
 // The root's decisions on the placement: it takes one request at a time through its phases, and
 // continues a change that an earlier root has begun. Every answer is a recorded one.
 class PlacementCoordinator {

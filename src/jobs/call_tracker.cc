@@ -108,7 +108,7 @@ void CallTracker::HandleMessage(const Caller& caller, const Combine& combine) {
   OpenCall* call = FindCall(caller, combine.index);
   if (call == nullptr) return;
   call->is_combined = true;
-  call->pause_check_time = kNever;
+  call->pause_check_time = std::min(call->pause_check_time, call->deadline);
   SetTimeout(*call, combine.timeout_milliseconds);
 }
 

@@ -70,7 +70,7 @@ class CallTracker {
     Time deadline = kNever;
     Duration inquiry_timeout{};
     Time slow_time = kNever;  // When the root is next told that the call is slow.
-    // Between the barrier and the combine: the dispatch's deadline, and then the next check's time.
+    // After the barrier or the combine: the dispatch's deadline, and then the next check's time.
     Time pause_check_time = kNever;
     Stage stage = Stage::kHeld;
     bool allows_delay = false;  // Of its commit.

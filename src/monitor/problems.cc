@@ -89,10 +89,11 @@ std::string DescribeAbandonedPlacement(const json& document) {
 std::string DescribeBlockedPlacement(const json& document) {
   const json wait = document.value("placement_wait", json());
   if (wait.is_null() || wait["seconds"] < kBlockedPlacementSeconds) return "";
+  const bool is_loading = document["is_loading_placement"];
   return fmt::format(
-      "a change of the placement blocks later ones, and has waited {:.0f} s for {} of ranks {}",
-      wait["seconds"].get<double>(),
-      document["is_loading_placement"] ? "the workers" : "open steps", FormatList(wait["ranks"]));
+      "a change of the placement blocks later ones, and has waited {:.0f} s for {} of ranks {}{}",
+      wait["seconds"].get<double>(), is_loading ? "the workers" : "open steps with tokens",
+      FormatList(wait["ranks"]), is_loading ? "" : ", which any rank of their jobs can delay");
 }
 
 std::string DescribeLowDisk(const json& document) {

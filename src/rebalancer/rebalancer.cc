@@ -1,5 +1,6 @@
 #include "rebalancer/rebalancer.h"
 
+#include "commit/placement_coordinator.h"
 #include "control/compute_speeds.h"
 #include "control/expert_hosts.h"
 #include "placer/host_lists.h"
@@ -18,6 +19,7 @@ constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kComputationPollInterval = 10ms;
 constexpr std::chrono::milliseconds kLoadTimeout = 10min;
 constexpr Duration kRetryDelay = 5s;  // After a change that was abandoned.
+constexpr Duration kMinRetryDelay = 100ms;
 // A command that computes a placement sends its next request within this time.
 constexpr Duration kYieldDelay = 2s;
 constexpr Duration kMinBackoffDelay = 10s;
@@ -121,6 +123,10 @@ void Rebalancer::Poll(Time now) {
   YieldToOtherRequesters(now);
   if (request_id_) FinishChange(now);
   EndBackoffs(now);
+  if (now >= budget_repair_time_) {
+    budget_repair_time_ = kNever;
+    needs_repair_ = true;
+  }
   if (!state_.IsRoot()) {
     targets_.clear();
     next_search_.reset();
@@ -158,6 +164,7 @@ void Rebalancer::Poll(Time now) {
     }
   }
   if (computation_) deadline_ = std::min(deadline_, now + kComputationPollInterval);
+  deadline_ = std::min(deadline_, budget_repair_time_);
 }
 
 void Rebalancer::YieldToOtherRequesters(Time now) {
@@ -419,10 +426,7 @@ void Rebalancer::RequestNextChange(Time now) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
     KeepLastHosts(hosts, groups, next);
-    if (next == hosts && ExceedsBudget(hosts)) {
-      needs_repair_ = true;
-      next_change_time_ = now + kRetryDelay;
-    }
+    if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
     hosts = std::move(next);
   }
@@ -442,11 +446,17 @@ void Rebalancer::FinishChange(Time now) {
   const PlacementResult* result = state_.registry.placements.FindResult(request_id_.value());
   if (result == nullptr && state_.IsRoot()) return;
   request_id_.reset();
-  if (result == nullptr || result->error.empty()) return;
+  if (result == nullptr || result->error.empty()) {
+    retry_delay_ = {};
+    return;
+  }
   DiscardTargets();
   if (result->error == kOutdatedBasisError) return;
   host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
-  retry_time_ = now + kRetryDelay;
+  // The next target omits a host that does not serve, unless that has returned.
+  const bool has_lost_host = result->error.find(kLostHostErrorText) != std::string::npos;
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kRetryDelay);
+  retry_time_ = now + (has_lost_host ? retry_delay_ : kRetryDelay);
 }
 
 }  // namespace hulmesh

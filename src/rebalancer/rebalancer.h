@@ -111,8 +111,10 @@ class Rebalancer {
   std::map<MachineId, LoadBackoff> backoffs_;
   Time next_collection_time_{};
   Time next_change_time_{};
-  Time retry_time_{};         // After an abandoned change.
-  MachineSet request_hosts_;  // Those that served when the latest change was requested.
+  Time budget_repair_time_ = kNever;  // The next attempt to remove replicas above the budget.
+  Duration retry_delay_{};            // Doubles with each consecutive abandoned change.
+  Time retry_time_{};                 // After an abandoned change.
+  MachineSet request_hosts_;          // Those that served when the latest change was requested.
   Time deadline_ = kNever;
 };
 

@@ -203,6 +203,26 @@ TEST_F(RepairTest, AbandonedChangeDoesNotDelayTheRepairOfALaterFault) {
   EXPECT_THAT(RunSteps(2), testing::Each(testing::SizeIs(1)));
 }
 
+TEST_F(RepairTest, ReplicasAboveTheBudgetDoNotDelayARepair) {
+  Start({0, 1, 2, 3, 0, 1, 2, 3}, 6);
+  GetDriver().AddTwoCallJob(MachineSet({{0, 1, 2, 3}}));
+  GetDriver().AddTwoCallJob(MachineSet({{4, 5, 6, 7}}));
+  for (const MachineId machine : {3, 5}) {
+    GetDriver().GetState().view.members.Erase(machine);
+    EXPECT_THAT(RunSteps(1), testing::Each(testing::ElementsAre(testing::Le(3), testing::Ge(4))));
+  }
+}
+
+TEST_F(RepairTest, RetriesWithBackoffAfterARejectionForAHostThatDoesNotServe) {
+  Start({0, 1, 2, 3, -1, -1, -1, -1}, 4);
+  GetDriver().SetLoadError("expert 3 of layer 0 would be only on machines [4], which do not serve");
+  GetDriver().GetState().view.members.Erase(3);
+  ASSERT_THAT(RunSteps(1)[3], testing::IsEmpty());
+  EXPECT_THAT(GetDriver().GetLog(), testing::Contains(testing::HasSubstr("abandoned")).Times(4));
+  GetDriver().SetLoadError("");
+  EXPECT_THAT(RunSteps(1), testing::Each(testing::SizeIs(1)));
+}
+
 TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
   config_.expert_mode = ExpertMode::kClient;
   Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
