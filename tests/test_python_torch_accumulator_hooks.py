@@ -1,5 +1,6 @@
-"""A backward pass through `exchange` runs each hook of an expert's parameter once."""
+"""A backward pass through `exchange` runs each hook once, and permits offloading."""
 
+import gc
 from pathlib import Path
 from unittest import mock
 
@@ -120,3 +121,70 @@ def test_trace_records_an_autograd_function_that_calls_exchange(layer):
     with torch.no_grad():
         traced = torch.jit.trace(lambda x: x + Wrapper.apply(x), torch.ones(1, 64))
         assert traced(torch.full((1, 64), 5.0)).tolist() == [[15] * 64]
+
+
+def test_accumulator_prehook_applies_to_a_parameter_with_a_post_accumulate_hook(layer):
+    hook = mock.Mock(return_value=None)
+    layer.weight.register_post_accumulate_grad_hook(hook)
+    accumulator = torch.autograd.graph.get_gradient_edge(layer.weight).node
+    accumulator.register_prehook(lambda values: None if values[0] is None else (values[0] / 2,))
+    layer(make_rows()).sum().backward()
+    assert layer.weight.grad.tolist() == [0.5] * 64 and hook.call_count == 1
+
+
+def test_parameter_may_change_its_dtype_after_the_forward_pass(layer):
+    data = layer.weight.data
+    layer.weight.data = data.bfloat16()
+    loss = layer(make_rows()).sum()
+    layer.weight.data = data
+    loss.backward()
+    assert layer.weight.grad.dtype == torch.float32
+
+
+@pytest.mark.xfail(strict=True, reason="CN98")
+def test_accumulator_hook_of_an_expert_without_tokens_does_not_run(layer):
+    hook = mock.Mock(return_value=None)
+    accumulator = torch.autograd.graph.get_gradient_edge(layer.weight).node
+    accumulator.register_hook(hook)
+    batch = (make_rows().bfloat16(), torch.full((1, 1), -1), torch.ones(1, 1))
+    layer.client.exchange({0: batch})[0].output.sum().backward()
+    assert hook.call_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN99")
+def test_backward_pass_under_save_on_cpu_frees_the_activations(cluster):
+    references = []
+
+    def run_expert(layer, expert, rows):
+        hidden = rows.relu()
+        references.append(torch.multiprocessing.reductions.StorageWeakRef(hidden.untyped_storage()))
+        return 2 * hidden
+
+    batch = (make_rows().bfloat16(), torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
+    with (
+        cluster.connect(tensors=True, expert_fn=run_expert) as client,
+        torch.autograd.graph.save_on_cpu(),
+    ):
+        client.exchange({0: batch})[0].output.sum().backward()
+    gc.collect()
+    assert all(each.expired() for each in references)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="CN99")
+def test_parameter_may_be_an_empty_placeholder_between_the_passes(cluster):
+    data = torch.ones(64)
+    weight = torch.nn.Parameter(data)
+    placeholder = torch.empty(0)
+
+    def run_expert(layer, expert, rows):
+        weight.data = data
+        output = (rows * weight).bfloat16()
+        weight.data = placeholder
+        return output
+
+    batch = (make_rows().bfloat16(), torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
+    with cluster.connect(tensors=True, expert_fn=run_expert) as client:
+        loss = client.exchange({0: batch})[0].output.sum()
+        placeholder = weight.data = data
+        loss.backward()
+    assert weight.grad.tolist() == [1] * 64

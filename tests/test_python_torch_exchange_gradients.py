@@ -343,10 +343,18 @@ def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
     with connect_worker(cluster, lambda layer, _, rows: rows * weights[layer].bfloat16()) as client:
         for layer in range(2):
             rows = client.exchange({0: (rows, *routing)}, layer)[0].output
-        with pytest.warns(RuntimeWarning, match="modified in place"):
-            rows.sum().backward()
+        rows.sum().backward()
     assert (x.grad == 4).all()
     assert (weights == 1.5).all()
+
+
+def test_backward_warns_after_a_write_to_a_parameter(cluster):
+    weight = torch.ones(HIDDEN_SIZE, requires_grad=True)
+    with connect_worker(cluster, lambda layer, _, rows: rows * weight.bfloat16()) as client:
+        loss = client.exchange({0: make_batch(requires_grad=True)})[0].output.sum()
+        weight.detach().mul_(2)
+        with pytest.warns(RuntimeWarning, match="modified in place"):
+            loss.backward()
 
 
 @pytest.mark.filterwarnings("ignore:.*modified in place")

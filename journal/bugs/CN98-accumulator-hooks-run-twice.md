@@ -17,7 +17,11 @@ Since CN19, the experts' parameters are inputs of the call. The nested backward 
 The backward function returns their gradients to the caller's pass, where that is equivalent.
 
 It is not for a parameter with a tensor hook, which `autograd.grad` would run too, nor for experts with a custom or compiled backward function, which may accumulate by itself. Those cases are open.
-So is `register_multi_grad_hook` with `backward(inputs=...)`, which raises. CN19's fix stays, since without it selected experts silently get no gradient.
+The accumulator hooks of an expert without tokens also still run, with no gradient. Also open is `register_multi_grad_hook` with `backward(inputs=...)`, which raises. CN19's fix stays, since without it selected experts silently get no gradient.
+
+## Failed attempts
+
+The first form accumulated the gradient of a parameter with a post-accumulate hook directly, which skipped its prehooks. It also returned gradients in a dtype that the parameter no longer had.
 
 ## Cost
 

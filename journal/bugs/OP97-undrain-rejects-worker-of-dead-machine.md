@@ -19,6 +19,7 @@ The rows to restore omit each redundant replica that the recorded worker of an a
 
 ## Cost
 
+If the dead machine returns with such a worker before `undrain`, the command refuses, and all tokens are still served.
 The machine returns without these replicas. An expert that has no other host in the rows stays in them, so its worker can still be rejected, as documented.
 So can one whose machine dies after `undrain` has read the rows, or has returned without the worker by then.
 

@@ -301,7 +301,9 @@ def _record_exchange(
             nodes += list_nodes(terms[rank], {received.x.grad_fn, received.topk_weights.grad_fn})
         has_selected_inputs = not torch.autograd._is_checkpoint_valid()
         if has_selected_inputs or parameters.can_return_gradients(nodes):
-            return parameters.compute_selected_gradients(outputs, gradients, leaves)
+            return parameters.compute_selected_gradients(
+                outputs, gradients, leaves, retain_graph=has_selected_inputs
+            )
         torch.autograd.backward(outputs, gradients)
         return [each.grad for each in leaves] + [None] * len(parameters.inputs)
 

@@ -18,6 +18,10 @@ def _has_hooks(parameter: torch.Tensor) -> bool:
     return bool(parameter._backward_hooks or parameter._post_accumulate_grad_hooks)
 
 
+def _list_types(tensors: Tensors) -> list[tuple[torch.dtype, torch.device]]:
+    return [(each.dtype, each.device) for each in tensors]
+
+
 def _wrap_hook(hook: Any, takes_parameter: bool) -> Any:
     @functools.wraps(hook)
     def call_hook(tensor: Any) -> Any:
@@ -53,6 +57,7 @@ class ParameterInputs:
     def __init__(self, parameters: Tensors | None) -> None:
         self.inputs = [make_link().requires_grad_()] if parameters is None else parameters
         self._versions = [(each, each._version) for each in self.inputs if not each.is_inference()]
+        self._input_types = _list_types(self.inputs)  # Autograd casts returned gradients to them.
         self._selected: Tensors = []  # Those that the running backward pass differentiates.
 
     def check_versions(self) -> None:
@@ -93,19 +98,20 @@ class ParameterInputs:
             not any(isinstance(each, torch.autograd.function.BackwardCFunction) for each in nodes)
             and not any(each._backward_hooks for each in self._selected)
             and set(list_leaves(nodes)) <= set(self._selected)
+            and _list_types(self.inputs) == self._input_types
         )
 
     def compute_selected_gradients(
-        self, outputs: Tensors, gradients: Tensors, leaves: Tensors
+        self, outputs: Tensors, gradients: Tensors, leaves: Tensors, retain_graph: bool
     ) -> list[torch.Tensor | None]:
         """Returns those of `leaves` and `inputs`, but accumulates one that has passed its hooks."""
         targets = leaves + self._selected
         values = torch.autograd.grad(
-            outputs, targets, gradients, allow_unused=True, retain_graph=True
+            outputs, targets, gradients, allow_unused=True, retain_graph=retain_graph
         )
         results = {}
         for target, gradient in zip(targets, values, strict=True):
-            if gradient is not None and _has_hooks(target):
+            if gradient is not None and target._backward_hooks:
                 node = get_gradient_edge(target).node
                 if _HAS_GRADIENT_KEY in node.metadata:  # A direct call runs no prehook.
                     node.metadata[_HAS_GRADIENT_KEY] = True
