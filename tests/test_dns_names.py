@@ -7,8 +7,9 @@ import subprocess
 
 import pytest
 
+import hulmesh
 from hosts_support import run_in_parallel
-from python_support import wait_until
+from python_support import make_batches, wait_until
 
 
 def isolate_name_resolution(hosts, hulmesh_path, tmp_path):
@@ -105,6 +106,10 @@ def test_replaced_host_stays_out_although_its_name_has_a_new_address(hosts, tmp_
 @pytest.fixture
 def named_hosts(create_hosts, hulmesh_path, tmp_path):
     hosts = create_hosts("--replicas=2", torus="1x2x3", a="z=0", b="z=1", c="z=2 etcd")
+    return start_with_names(hosts, hulmesh_path, tmp_path)
+
+
+def start_with_names(hosts, hulmesh_path, tmp_path):
     isolate_name_resolution(hosts, hulmesh_path, tmp_path)
     hosts.addresses = {name: f"{name}.invalid" for name in "abc"}
     hosts.write_host_file()
@@ -150,6 +155,22 @@ def test_other_hosts_serve_while_one_has_a_fenced_address(named_hosts, name):
     wait_until(lambda: hosts.get_status("c").get("member_count") == 6)
     hosts.run_step(name)
     hosts.assert_stored(*result)
+
+
+def test_larger_side_serves_when_only_a_fenced_host_links_it_to_the_root(
+    create_hosts, hulmesh_path, tmp_path
+):
+    hosts = create_hosts("--replicas=8", torus="1x1x8", a="z=0-1", b="z=2", c="z=3-7 etcd")
+    start_with_names(hosts, hulmesh_path, tmp_path)
+    with restore_first_address(hosts, "b"):
+        wait_until(lambda: hosts.get_status("c").get("member_count") == 7)
+        hosts.run("c", "fault", "kill", "--machine=7")
+        wait_until(lambda: hosts.get_status("c").get("member_count") == 4)
+        with hulmesh.connect(tmp_path / "c", [3, 4, 5, 6]) as client:
+            batches = make_batches(client, 5)
+            step = client.exchange(batches).step
+    wait_until(lambda: hosts.get_status("a").get("member_count") == 7)
+    hosts.assert_stored(step, batches)
 
 
 @pytest.mark.xfail(reason="OP114: any listener counts as the host's predecessor", strict=True)

@@ -18,7 +18,7 @@ An epoch's transaction also reads the fence keys. If it fails, the candidate log
 
 ## Cost
 
-One range read in each epoch's transaction. Each new root needs one failed transaction to learn of a fenced host.
+One range read in each epoch's transaction. It takes one failed transaction to learn of a fenced host; see also OP118.
 
 ## Test
 

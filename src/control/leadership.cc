@@ -236,7 +236,7 @@ void Leadership::HandleFailedWrite(const StoreResponse& response) {
     if (address.host_index == state_.link_states.GetState(state_.machine).host.host_index) {
       is_local_host_fenced |= machine == state_.machine;
     } else {
-      state_.link_states.FenceMachine(machine, address);
+      state_.link_states.FenceHost(address);
     }
   }
   return is_local_host_fenced ? ResignLeadership() : StartRead();

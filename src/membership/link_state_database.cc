@@ -22,6 +22,7 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   state.incarnation = current.incarnation;
   state.version = current.version;
   state.host = current.host;
+  state.fenced_hosts = fenced_hosts_;
   for (Port port = 0; port < kPortCount; ++port) {
     if (state.sessions[port] == closed_sessions_[port]) state.sessions[port] = 0;
   }
@@ -48,14 +49,16 @@ void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
   }
 }
 
-void LinkStateDatabase::FenceMachine(MachineId machine, const HostAddress& host) {
-  fenced_hosts_[machine] = host;
+void LinkStateDatabase::FenceHost(const HostAddress& host) {
+  if (host.host_index == states_[machine_].host.host_index ||
+      std::ranges::count(fenced_hosts_, host) != 0)
+    return;
+  fenced_hosts_.push_back(host);
   ++link_change_count_;
 }
 
 bool LinkStateDatabase::IsFenced(MachineId machine) const {
-  const auto entry = fenced_hosts_.find(machine);
-  return entry != fenced_hosts_.end() && entry->second == states_[machine].host;
+  return std::ranges::count(fenced_hosts_, states_[machine].host) != 0;
 }
 
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
@@ -83,6 +86,7 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
 }
 
 void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
+  for (const HostAddress& host : state.fenced_hosts) FenceHost(host);
   const bool was_fenced = IsFenced(state.machine);
   LinkState previous = std::exchange(states_[state.machine], state);
   for (Port port = 0; port < kPortCount; ++port) {

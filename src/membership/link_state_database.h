@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,9 +25,9 @@ class LinkStateDatabase {
   [[nodiscard]] const HostAddress& GetHostAddress(MachineId machine) const {
     return host_addresses_[machine];
   }
-  // Treats the links of `machine` as down while its state has `host`, which etcd has fenced. Only a
-  // record of a later generation lifts a fence.
-  void FenceMachine(MachineId machine, const HostAddress& host);
+  // Treats a machine's links as down while its state has `host`, which etcd has fenced, and floods
+  // that, so that all machines select the same candidate. Only a later generation lifts a fence.
+  void FenceHost(const HostAddress& host);
   // Takes a state from the neighbor behind `port`, unless its host has been replaced. Returns true
   // if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
@@ -77,7 +76,7 @@ class LinkStateDatabase {
   const MachineId machine_;
   std::vector<LinkState> states_;
   std::vector<HostAddress> host_addresses_;  // Per machine.
-  std::map<MachineId, HostAddress> fenced_hosts_;
+  std::vector<HostAddress> fenced_hosts_;    // From all states, without this machine's host.
   std::array<MachineSet, kPortCount> updated_machines_;
   std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;

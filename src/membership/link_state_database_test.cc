@@ -74,14 +74,26 @@ TEST_F(LinkStateDatabaseTest, DiscardsStatesOfReplacedHost) {
 TEST_F(LinkStateDatabaseTest, OmitsFencedMachineUntilItsGenerationRises) {
   const HostAddress host{1, "10.0.0.1", 0};
   EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 3, host)));
-  database_.FenceMachine(1, host);
+  database_.FenceHost(host);
   EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 4, host)));
   EXPECT_EQ(database_.FindComponent().GetCount(), 1);
   const std::uint64_t change_count = database_.GetLinkChangeCount();
   EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 5, {1, "10.0.0.1", 3})));
   EXPECT_GT(database_.GetLinkChangeCount(), change_count);
-  database_.FenceMachine(1, host);  // A delayed response of etcd.
+  database_.FenceHost(host);  // A delayed response of etcd.
   EXPECT_EQ(database_.FindComponent().GetCount(), 2);
+}
+
+TEST_F(LinkStateDatabaseTest, PublishesReceivedFenceAfterItsSourceRestarts) {
+  const HostAddress host{1, "10.0.0.1", 0};
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 3, host)));
+  LinkState source = MakeHostState(2, 1, {2, "10.0.0.2", 1});
+  source.fenced_hosts = {host, database_.GetState(0).host};
+  EXPECT_TRUE(database_.MergeState(2, source));
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(2, 2, source.host)));
+  PublishSession();
+  EXPECT_EQ(database_.FindComponent().GetCount(), 1);
+  EXPECT_THAT(database_.GetState(0).fenced_hosts, testing::ElementsAre(host));
 }
 
 TEST_F(LinkStateDatabaseTest, PrefersStateOfSpareToHigherVersion) {

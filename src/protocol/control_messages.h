@@ -50,9 +50,10 @@ struct LinkState {
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
   HostAddress host;
+  std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 sessions, capacities, compute_load, host)
+                 sessions, capacities, compute_load, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
 };
 
