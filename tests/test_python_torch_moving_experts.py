@@ -812,12 +812,15 @@ def test_conversion_and_freeze_during_a_slow_move_reach_the_new_experts(model_jo
 
 
 def test_write_that_misses_the_new_experts_of_a_slow_move_raises(model_job, monkeypatch):
-    models = model_job[2]
+    _, operator, models = model_job
     set_change_timeout(monkeypatch, 0)
     with hold_placement(model_job, monkeypatch, MOVED_ROW, 0):
         negate_named_experts(models[1])
+    wait_for_placement_error(models[0])
+    wait_for_missed_write_error(models)
+    operator.apply_placement([OWNER_ROW])
     for model in models:
-        wait_for_placement_error(model)
+        assert_first_logits_are_close(model, compute_negated_logits(slice(4, 8)))
 
 
 def negate_first_experts_by_name(model):
@@ -870,6 +873,12 @@ def test_local_experts_can_be_copied_and_pickled(model_job):
         torch.testing.assert_close(duplicate.state_dict(), experts.state_dict(), rtol=0, atol=0)
         assert {each.dtype for each in duplicate.float().parameters()} == {torch.float32}
     assert {each.dtype for each in experts.parameters()} == {torch.bfloat16}
+
+
+def test_data_parallel_replica_of_local_experts_lists_their_parameters(model_job):
+    experts = model_job[2][0].model.layers[1].mlp.experts.local_experts
+    replica = experts._replicate_for_data_parallel()
+    assert list(map(id, replica.parameters())) == list(map(id, experts.parameters()))
 
 
 def test_receiver_may_overwrite_its_experts_directly_after_the_switch(model_job, monkeypatch):
@@ -943,6 +952,41 @@ def test_write_during_the_approval_delay_rejects_a_new_replica(model_job, monkey
         assert_logits_are_close(compute_logits(model), compute_negated_logits())
 
 
+@pytest.mark.parametrize("call", ["load_state_dict", "buffers"])
+def test_write_after_a_second_traversal_rejects_a_move(model_job, monkeypatch, call):
+    def delay_approval():
+        is_prepared.set()
+        assert is_released.wait(60)
+
+    def release_approval_and_wait(*arguments):
+        is_released.set()
+        wait_for_decision(*arguments)
+
+    _, operator, models = model_job
+    access = models[0].expert_parallelism._guard._access
+    wait_for_decision = access._wait_for_decision
+    is_prepared, is_released = threading.Event(), threading.Event()
+    # The approval delay ends with the write or with a wait for the decision, whatever the load.
+    monkeypatch.setattr("hulmesh.transformers._parameter_access._APPROVAL_DELAY", 600)
+    monkeypatch.setattr(access, "delay_approval", delay_approval)
+    state = models[0].state_dict()
+    values = {name: -each for name, each in state.items() if ".experts." in name}
+    monkeypatch.setattr(access, "_wait_for_decision", release_approval_and_wait)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        change = executor.submit(operator.apply_placement, [MOVED_ROW])
+        assert is_prepared.wait(60)
+        if call == "load_state_dict":
+            models[0].load_state_dict(values, strict=False)
+        else:
+            list(models[0].buffers())
+            for name, value in values.items():
+                state[name].copy_(value)
+        is_released.set()
+    assert "differs from the checkpoint" in str(change.exception())
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
 def set_first_experts(experts, factor=-1):
     """Sets those of `experts` below id 4 to `factor` times the checkpoint's weights."""
     plain = create_model()
@@ -998,6 +1042,20 @@ def test_write_to_a_dropped_expert_raises_until_it_is_repeated(model_job, monkey
     set_first_experts(get_expert_parameters(models[1]))
     for model in models:
         assert_first_logits_are_close(model, compute_negated_logits())
+
+
+@pytest.mark.parametrize("row", [REPLICA_ROW, MOVED_ROW], ids=["replica", "move"])
+def test_write_that_a_slow_change_has_missed_can_be_repeated(model_job, monkeypatch, row):
+    models = model_job[2]
+    set_change_timeout(monkeypatch, 0)
+    set_write_timeout(monkeypatch, 0)
+    with hold_placement(model_job, monkeypatch, row, 0):
+        negate_named_experts(models[1])
+    wait_for_missed_write_error(models)
+    for model in reversed(models):
+        set_first_experts(get_expert_parameters(model))
+    for model in models:
+        assert_first_logits_are_close(model, compute_negated_logits(slice(8)))
 
 
 def test_pass_waits_for_the_write_to_a_new_replica(model_job, monkeypatch):

@@ -6,7 +6,7 @@ import pytest
 
 pytest.importorskip("transformers")
 
-from hulmesh.transformers import _parameter_access
+from hulmesh.transformers import _parameter_access, _wrappers
 
 
 class VirtualClock(contextlib.nullcontext):
@@ -86,3 +86,15 @@ def test_traversal_waits_ten_seconds_for_a_switch_that_its_process_has_missed(cl
     clock.sleep(0.5)
     traverse_layers(access)
     assert clock.now == 10.5
+
+
+def test_repeated_calls_of_buffers_postpone_the_approval_only_for_an_earlier_access(clock):
+    access = create_access(clock)
+    experts = _wrappers.LayerExperts(lambda: access.order_traversal(0))
+    experts.state_dict()
+    access.begin_change()
+    clock.events = [(5, access.record_decision)]
+    for expected_time in (0.75, 5):
+        clock.sleep(0.75)
+        list(experts.buffers())
+        assert clock.now == expected_time

@@ -6,16 +6,16 @@ An independent retest of the fix of PL58.
 
 ## Symptom
 
-`copy.deepcopy` and `pickle.dumps` of a layer's `local_experts` raised `TypeError`. They work in version 0.3.0.
+`copy.deepcopy` and `pickle.dumps` of a layer's `local_experts` raised `TypeError`. They work in version 0.3.0. A later retest found that `parameters()` of its `_replicate_for_data_parallel()` copy raised `AttributeError`.
 
 ## Cause
 
-The module held the callback for traversals, which refers to the process's locks and open checkpoint.
+The module held the callback for traversals, which refers to the process's locks and open checkpoint. PyTorch gives a data-parallel copy a plain dictionary of parameters, which has no `traversal_count`.
 
 ## Fix
 
-A copy omits the callback.
+Each kind of copy gets a dictionary of the original's type, without the callback.
 
 ## Test
 
-`test_local_experts_can_be_copied_and_pickled` in `tests/test_python_torch_moving_experts.py`.
+`test_local_experts_can_be_copied_and_pickled` and `test_data_parallel_replica_of_local_experts_lists_their_parameters` in `tests/test_python_torch_moving_experts.py`.

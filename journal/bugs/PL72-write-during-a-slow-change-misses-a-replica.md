@@ -12,10 +12,16 @@ Processes overwrite experts through `named_parameters()` during a change that ad
 
 After its 10 s wait, a traversal lists the installed placement, without the loaded replicas. `get_expert_parameters()` has them.
 
+## Partial fix
+
+A second write through `get_expert_parameters()` or the model's parameters ends the errors. It had no effect, since `ReplicaGuard` counted the omitted experts as unverified, which only their removal clears. `MissedWriteDetector` now tracks them until they are overwritten or removed. The cost is that the first pass waits 5 s for that write before it raises.
+
 ## What remains
 
-No fix was built. Listing the prepared replicas would shift the indexes as in PL58, with wrong outputs in place of an error. A wait without a timeout would block a process whose machine is down (PL71).
+The other ranks' error says "Apply the previous placement", and that can be rejected: a process that has overwritten its new replica refuses to lose it. A second write recovers, and so does a placement that removes only the missed replicas.
+
+The first write still misses the replicas. Listing the prepared replicas would shift the indexes as in PL58, with wrong outputs in place of an error. A wait without a timeout would block a process whose machine is down (PL71).
 
 ## Test
 
-`test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, and `test_write_that_a_slow_change_has_missed_can_be_repeated`, both in `tests/test_python_torch_moving_experts.py`.

@@ -57,6 +57,7 @@ class MissedWriteDetector:
         self._replicated_keys: set[ExpertKey] = set()  # A move has given them to another rank.
         self._gained_keys: set[ExpertKey] = set()  # A move has given them to this rank.
         self._overwritten_keys: set[ExpertKey] = set()  # Those of them that were found changed.
+        self._omitted_keys: set[ExpertKey] = set()  # Those that a local write may have missed.
         self._write_lock = threading.Lock()
         self._marker_cleanup = contextlib.ExitStack()
         self._published_keys: set[ExpertKey] = set()
@@ -79,7 +80,11 @@ class MissedWriteDetector:
         self._replicated_keys = {key for key, ranks in new_hosts.items() if ranks - {self._rank}}
         self._gained_keys = {key for key, ranks in new_hosts.items() if self._rank in ranks}
         self._overwritten_keys &= self._gained_keys
+        self._omitted_keys &= self._gained_keys
         self._modified_peers = modified_peers
+
+    def add_omitted_keys(self, keys: set[ExpertKey]) -> None:
+        self._omitted_keys |= keys
 
     def request_scan(self) -> None:
         """Makes the next call of `publish_writes` check the experts, whatever its interval."""
@@ -108,7 +113,7 @@ class MissedWriteDetector:
         if not keys:
             return None
         written_keys = self._published_keys.union(*self._read_peer_keys(is_read_forced))
-        for key in sorted(keys & written_keys & set(self._experts.weights)):
+        for key in sorted(keys & (written_keys | self._omitted_keys) & set(self._experts.weights)):
             if not self._experts.has_sampled_change([key]) and not self._experts.has_change([key]):
                 return key
             self._overwritten_keys.add(key)

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator
 
 # Seconds from an access to the earliest approval of a change. A write by then rejects the change.
@@ -10,6 +11,14 @@ _APPROVAL_DELAY = 1
 # Seconds from the start of a change for which it blocks accesses. Its retirement may depend on a
 # step that waits for the caller.
 _CHANGE_TIMEOUT = 10
+
+
+def _returns_no_parameters() -> bool:
+    """Returns whether the traversal belongs to a call that gives the caller no expert to write."""
+    return any(
+        frame.f_code.co_qualname in ("Module.load_state_dict", "Module.named_buffers")
+        for frame, _ in traceback.walk_stack(None)
+    )
 
 
 class ParameterAccess:
@@ -22,6 +31,7 @@ class ParameterAccess:
         self._is_change_installed = is_change_installed
         self._condition = threading.Condition()
         self._approval_time = self._change_deadline = float("-inf")
+        self._write_deadline = float("-inf")  # Of the latest access before the change.
         self._is_undecided = False  # The change is neither installed nor abandoned.
         self._is_deadline_renewed = False
         self._has_overdue_traversal = False
@@ -44,10 +54,15 @@ class ParameterAccess:
             if self._is_undecided and is_continued and start_time < self._approval_time:
                 self._approval_time = start_time + _APPROVAL_DELAY
                 return
+            # A wait would postpone the write of the previous access beyond the approval.
+            is_write_pending = self._is_undecided and start_time < self._write_deadline
+            if is_write_pending and _returns_no_parameters():
+                self._approval_time = start_time + _APPROVAL_DELAY
+                return
             self._wait_for_decision()
             # The requester of the change can return before this process has handled the switch.
             if self._is_undecided and not self._is_deadline_renewed and self._is_change_installed():
-                self.begin_change()
+                self._change_deadline = time.monotonic() + _CHANGE_TIMEOUT
                 self._is_deadline_renewed = True
                 self._wait_for_decision(start_time + _CHANGE_TIMEOUT)
             self._has_overdue_traversal |= self._is_undecided
@@ -56,6 +71,7 @@ class ParameterAccess:
     def begin_change(self) -> None:
         with self._condition:
             self._change_deadline = time.monotonic() + _CHANGE_TIMEOUT
+            self._write_deadline = self._approval_time
             self._is_undecided, self._is_deadline_renewed = True, False
 
     def delay_approval(self) -> None:

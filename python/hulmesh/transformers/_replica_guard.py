@@ -119,8 +119,8 @@ class ReplicaGuard:
             raise Error(
                 f"a move has given expert {key[1]} of MoE layer {key[0]} to rank={self._rank}, "
                 "which has the checkpoint's weights although a process has overwritten another "
-                "copy. Overwrite it there too, through a new result of get_expert_parameters(), or "
-                "remove that replica"
+                "copy, or that rank's other experts during the move. Overwrite it there too, "
+                "through a new result of get_expert_parameters(), or remove it from that rank"
             )
         if ranks := [self._rank] if self._is_inconsistent else sorted(self._inconsistent_peers):
             raise Error(
@@ -263,7 +263,7 @@ class ReplicaGuard:
     def _check_omitted_keys(self, keys: set[ExpertKey]) -> None:
         """A traversal after the approval has omitted `keys`, so a write may have missed them."""
         if self._experts.has_change(self._current_keys) and not self._experts.has_change(keys):
-            self._unverified_keys |= keys
+            self._writes.add_omitted_keys(keys)
 
     def _read_status(self, status: ReplicaStatus) -> None:
         hosts = self._index_hosts(status.experts, status.hosts)

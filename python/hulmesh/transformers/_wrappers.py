@@ -118,6 +118,11 @@ class LayerExperts(torch.nn.ModuleDict):
             expert._apply(fn)
         return self
 
+    def _replicate_for_data_parallel(self) -> Any:
+        replica = super()._replicate_for_data_parallel()
+        replica._parameters = _ObservedParameters()  # The base class assigns a plain dictionary.
+        return replica
+
 
 _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
 

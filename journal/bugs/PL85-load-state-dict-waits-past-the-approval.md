@@ -1,0 +1,29 @@
+# PL85: `load_state_dict()` waits past the approval of a move, and its write is lost
+
+## Found by
+
+An independent retest of the fixes of PL68 and PL70.
+
+## Symptom
+
+Between two barriers, all processes took `state_dict()` and loaded an edited copy 0.6 s later. A move started in between. With `strict=False` the logits were wrong by 0.358, with no error. A call of `buffers()` before a write in place gave one wrong pass, and then errors.
+
+## Cause
+
+`buffers()` and the hook of `load_state_dict()` traverse the experts. That second traversal waited for the decision on the move, so the write came after the approval that it would have prevented.
+
+## Fix
+
+Those two calls return no expert to the caller. They do not wait within 1 s of an access that preceded the change, and they postpone the approval. `ParameterAccess` recognizes them by the call stack.
+
+## Failed attempt
+
+Skipping the wait for all traversals in that second: a process that had just counted its parameters then missed its prepared replicas, and all passes raised.
+
+## Cost
+
+Such a call delays a move by up to 1 s more. In that second, `load_state_dict()` reaches only the experts of the installed placement.
+
+## Test
+
+`test_write_after_a_second_traversal_rejects_a_move` in `tests/test_python_torch_moving_experts.py`, and `test_repeated_calls_of_buffers_postpone_the_approval_only_for_an_earlier_access` in `tests/test_python_torch_parameter_access.py`.
