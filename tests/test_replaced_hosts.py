@@ -2,10 +2,12 @@
 
 import contextlib
 import fcntl
+import shutil
 
 import pytest
 
 import hulmesh
+from hosts_support import run_in_parallel
 from python_support import make_batches, wait_until
 
 FIVE_HOSTS = {"a": "z=0 etcd", "b": "z=1", "c": "z=2", "d": "z=3", "e": "z=4"}
@@ -84,3 +86,44 @@ def test_spare_joins_neighbors_with_full_disks(create_hosts):
     for path in paths:
         path.unlink()
     wait_until(lambda: hosts.read_deployment("c")["host_ips"][3] == hosts.addresses["d"])
+
+
+@pytest.fixture
+def recovered_hosts(create_hosts):
+    """Etcd is recovered from a member that has missed host d's replacement. The spare is down."""
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    result = hosts.run_step()
+    request = {"key": "AA==", "range_end": "AA==", "count_only": True}
+    wait_until(lambda: "count" in hosts.post_to_etcd(2, "kv/range", request))  # It has caught up.
+    hosts.run("c", "fault", "kill", "--etcd-member=2")
+    hosts.run("d", "down", "--remove")
+    hosts.change_address("d")
+    hosts.start("d", directory_name="spare")
+    spare_ip = hosts.addresses["d"]
+    wait_until(lambda: all(spare_ip in hosts.read_deployment(name)["host_ips"] for name in "abc"))
+    run_in_parallel(lambda name: hosts.run(name, "down"), [*"abc", "spare"])
+    for member, name in enumerate("ab"):
+        shutil.rmtree(hosts.directory / f"{name}/etcd/{member}/data")
+    hosts.run("c", "recover", "--accept-loss")
+    hosts.run("c", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status("c")["etcd_members"][2]["is_healthy"])
+    run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "ab")
+    wait_until_member_count(hosts, 3)
+    return hosts, result
+
+
+@pytest.mark.parametrize(
+    "last_octet",
+    [
+        pytest.param(4, marks=pytest.mark.xfail(reason="OP119: generation 1 is kept", strict=True)),
+        24,
+    ],
+)
+def test_spare_joins_after_a_recovery_that_loses_a_replacement(recovered_hosts, last_octet):
+    hosts, result = recovered_hosts
+    hosts.addresses["d"] = f"{hosts.network}.{last_octet}"
+    hosts.write_host_file()
+    hosts.start("d", "--timeout=30")
+    hosts.run_step("d")
+    hosts.assert_stored(*result)
