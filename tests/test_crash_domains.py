@@ -52,6 +52,20 @@ def kill_host(hosts, name):
         os.kill(int(path.read_text().split()[0]), signal.SIGKILL)
 
 
+def assert_stored_on_serving_host(hosts, names, steps):
+    def list_serving_hosts():
+        statuses = zip(names, run_in_parallel(hosts.get_status, names), strict=True)
+        return [
+            name
+            for name, status in statuses
+            if status.get("member_count") == 1 and status["state"] == "serving"
+        ]
+
+    with hulmesh.connect(hosts.directory / wait_until(list_serving_hosts)[0], []) as client:
+        for step, batches in steps:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+
 @pytest.mark.parametrize("is_link_cut", [False, True])
 def test_crash_beside_drained_branches_cuts_off_no_result(run_hulmesh, tmp_path, is_link_cut):
     # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
@@ -145,15 +159,23 @@ def test_crash_of_a_host_that_leaves_three_equal_parts_cuts_off_no_result(create
     steps = [hosts.run_step(name) for name in "abcd"]
     wait_for_repairs(hosts)
     kill_host(hosts, "a")
+    assert_stored_on_serving_host(hosts, leaves, steps)
 
-    def list_serving_hosts():
-        statuses = zip(leaves, run_in_parallel(hosts.get_status, leaves), strict=True)
-        return [
-            name
-            for name, status in statuses
-            if status.get("member_count") == 1 and status["state"] == "serving"
-        ]
 
-    with hulmesh.connect(hosts.directory / wait_until(list_serving_hosts)[0], []) as client:
-        for step, batches in steps:
-            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+@pytest.mark.xfail(
+    reason="ST42: none of three equal parts that a rack's crash leaves must have a copy",
+    raises=hulmesh.ResultUnreachable,
+    strict=True,
+)
+def test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result(create_hosts):
+    options = {
+        name: f"z={index} {'rack=2' if index % 2 else 'rack=1 etcd'}"
+        for index, name in enumerate("abcdef")
+    }
+    hosts = create_hosts(**options)
+    hosts.start_all()
+    steps = [hosts.run_step(name) for name in options]
+    wait_for_repairs(hosts)
+    for name in "bdf":
+        kill_host(hosts, name)
+    assert_stored_on_serving_host(hosts, "ace", steps)

@@ -14,6 +14,10 @@ namespace {
 constexpr int kHostLevel = 1;
 // Of one host. A longer search would mostly delay the refusal.
 constexpr int kMaxFullDiskCount = 8;
+// Of one rack's crash. With racks that alternate, each result would need a copy on each host.
+constexpr std::size_t kMaxRackPartCount = 2;
+// Of one SelectHolder call, whose search is exponential in `copy_count`. Repairs cover the rest.
+constexpr int kMaxFailedAttemptCount = 256;
 
 bool HasCopy(const MachineSet& part, std::span<const MachineId> holders) {
   return std::ranges::any_of(holders, [&](MachineId holder) { return part.Contains(holder); });
@@ -23,10 +27,12 @@ std::vector<MachineSet> ListPartsAfterAnyCrash(const ClusterConfig& config,
                                                const MachineSet& members,
                                                const LinkPredicate& is_down) {
   std::vector<MachineSet> parts = ListContinuingParts(config.topology, members, is_down);
-  for (const auto* group_indexes : {&config.host_indexes, &config.rack_indexes}) {
-    std::ranges::move(ListPartsAfterGroupCrashes(config.topology, members, is_down, *group_indexes),
-                      std::back_inserter(parts));
-  }
+  std::ranges::move(
+      ListPartsAfterGroupCrashes(config.topology, members, is_down, config.host_indexes),
+      std::back_inserter(parts));
+  std::ranges::move(ListPartsAfterGroupCrashes(config.topology, members, is_down,
+                                               config.rack_indexes, kMaxRackPartCount),
+                    std::back_inserter(parts));
   return parts;
 }
 
@@ -78,14 +84,16 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
   if (IsSufficient(holders)) accepts_slow_disk = prefers_crash_domain;
   const std::vector<MachineId> undrained = RemoveExcluded(holders);
   std::vector<MachineId> planned_holders;
+  int failed_attempt_count = 0;
   std::vector<const MachineSet*> parts;  // Those with one of `planned_holders`.
   for (const MachineSet& part : continuing_parts_) {
     parts.push_back(&part);
     const auto is_in_part = [&](MachineId machine) { return part.Contains(machine); };
     const auto update_plan = [&](bool uses_slow_disk) {
       if (!SelectByDisks({}, {}, all_candidates, disks, uses_slow_disk, is_in_part)) return false;
-      std::vector<MachineId> machines = CompleteHolders(undrained, parts, first_candidates,
-                                                        all_candidates, disks, uses_slow_disk);
+      std::vector<MachineId> machines =
+          CompleteHolders(undrained, parts, first_candidates, all_candidates, disks, uses_slow_disk,
+                          failed_attempt_count);
       if (machines.empty()) return false;
       planned_holders = std::move(machines);
       return true;
@@ -124,12 +132,10 @@ std::vector<MachineId> HolderPolicy::ExtractSurplusHolders(MachineId rank,
   return surplus_holders;
 }
 
-std::vector<MachineId> HolderPolicy::CompleteHolders(const std::vector<MachineId>& holders,
-                                                     std::span<const MachineSet* const> parts,
-                                                     std::span<const MachineId> first_candidates,
-                                                     std::span<const MachineId> all_candidates,
-                                                     const DiskConditions& disks,
-                                                     bool accepts_slow_disk) const {
+std::vector<MachineId> HolderPolicy::CompleteHolders(
+    const std::vector<MachineId>& holders, std::span<const MachineSet* const> parts,
+    std::span<const MachineId> first_candidates, std::span<const MachineId> all_candidates,
+    const DiskConditions& disks, bool accepts_slow_disk, int& failed_attempt_count) const {
   const bool is_last_holder = std::ssize(holders) + 1 >= config_.copy_count;
   MachineSet allowed_machines = members_;
   for (const MachineSet* part : parts) {
@@ -142,7 +148,7 @@ std::vector<MachineId> HolderPolicy::CompleteHolders(const std::vector<MachineId
     machines.push_back(machine);
     if (is_last_holder) return machines;
     return CompleteHolders(machines, parts, first_candidates, all_candidates, disks,
-                           accepts_slow_disk);
+                           accepts_slow_disk, failed_attempt_count);
   };
   // Machines in the same parts differ only in their failure domains, of which the other holders
   // occupy fewer than `copy_count`. That bounds the attempts.
@@ -150,12 +156,15 @@ std::vector<MachineId> HolderPolicy::CompleteHolders(const std::vector<MachineId
   std::map<std::vector<int>, std::set<int>> failed_domains;
   const auto is_allowed = [&](MachineId machine) {
     if (!allowed_machines.Contains(machine)) return false;
+    if (is_last_holder) return true;
+    if (failed_attempt_count >= kMaxFailedAttemptCount) return false;
     std::vector<int> key{level == kHostLevel ? GetDomain(0, machine) : 0};
     for (const MachineSet* part : parts) key.push_back(part->Contains(machine) ? 1 : 0);
     std::set<int>& domains = failed_domains[key];
     const int domain = GetDomain(level, machine);
     if (domains.contains(domain) || std::ssize(domains) == config_.copy_count) return false;
     if (!complete_with(machine).empty()) return true;
+    ++failed_attempt_count;
     domains.insert(domain);
     return false;
   };

@@ -56,13 +56,12 @@ class HolderPolicy {
   using DomainCounts = std::array<int, kLevelCount>;
 
   // Returns `holders` with further ones, at least one and up to the number of copies, such that
-  // each of `parts` has one. Returns an empty vector if that is impossible.
-  [[nodiscard]] std::vector<MachineId> CompleteHolders(const std::vector<MachineId>& holders,
-                                                       std::span<const MachineSet* const> parts,
-                                                       std::span<const MachineId> first_candidates,
-                                                       std::span<const MachineId> all_candidates,
-                                                       const DiskConditions& disks,
-                                                       bool accepts_slow_disk) const;
+  // each of `parts` has one. Returns an empty vector if that is impossible, or once
+  // `failed_attempt_count` has reached its limit.
+  [[nodiscard]] std::vector<MachineId> CompleteHolders(
+      const std::vector<MachineId>& holders, std::span<const MachineSet* const> parts,
+      std::span<const MachineId> first_candidates, std::span<const MachineId> all_candidates,
+      const DiskConditions& disks, bool accepts_slow_disk, int& failed_attempt_count) const;
   [[nodiscard]] std::optional<MachineId> SelectByDisks(
       std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
       std::span<const MachineId> all_candidates, const DiskConditions& disks,

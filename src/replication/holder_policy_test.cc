@@ -214,5 +214,41 @@ TEST_F(RandomGraphTest, HoldersSurviveEachCrashThatAnyUsableHoldersSurvive) {
   EXPECT_GT(solution_count, 4000);
 }
 
+// Each host has the four machines of one z coordinate.
+ClusterConfig MakeRackConfig(std::string_view topology, const std::vector<int>& host_racks) {
+  ClusterConfig config = MakeTestConfig(topology);
+  for (int machine = 0; machine < config.GetMachineCount(); ++machine) {
+    config.host_indexes.push_back(machine / 4);
+    config.rack_indexes.push_back(host_racks.at(machine / 4));
+  }
+  return config;
+}
+
+std::vector<MachineId> SelectBackupHolders(const ClusterConfig& config, const HolderPolicy& policy,
+                                           MachineId rank) {
+  const std::vector<MachineId> candidates = ListHolderCandidates(config, rank);
+  std::vector<MachineId> holders;
+  while (!policy.IsSufficient(holders)) {
+    holders.push_back(
+        policy.SelectHolder(holders, {}, candidates, {MachineSet(), {}}, false).value());
+  }
+  return holders;
+}
+
+TEST(RackHoldersTest, BackupOnEightHostsInAlternatingRacksNeedsNoRepair) {
+  ClusterConfig config = MakeRackConfig("2x2x8", {0, 1, 0, 1, 0, 1, 0, 1});
+  for (const int copy_count : {2, 3, 4}) {
+    config.copy_count = copy_count;
+    HolderPolicy policy(config);
+    policy.SetMembers(MachineSet::MakeFull(32), {});
+    for (MachineId rank = 0; rank < 32; ++rank) {
+      const std::vector<MachineId> holders = SelectBackupHolders(config, policy, rank);
+      ASSERT_EQ(std::ssize(holders), copy_count) << "rank=" << rank;
+      ASSERT_TRUE(policy.IsFullyReplicated(holders)) << "rank=" << rank;
+      ASSERT_FALSE(policy.LacksCrashDomain(holders)) << "rank=" << rank;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hulmesh

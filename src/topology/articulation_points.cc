@@ -194,9 +194,11 @@ std::vector<MachineSet> ListContinuingParts(const Topology& topology, const Mach
   return continuing_parts;
 }
 
-std::vector<MachineSet> ListPartsAfterGroupCrashes(
-    const Topology& topology, const MachineSet& members, const LinkPredicate& is_down,
-    const std::vector<std::uint16_t>& group_indexes) {
+std::vector<MachineSet> ListPartsAfterGroupCrashes(const Topology& topology,
+                                                   const MachineSet& members,
+                                                   const LinkPredicate& is_down,
+                                                   const std::vector<std::uint16_t>& group_indexes,
+                                                   std::size_t max_part_count) {
   if (group_indexes.empty()) return {};
   std::map<int, MachineSet> groups;
   for (const MachineId machine : members.ToVector()) groups[group_indexes[machine]].Insert(machine);
@@ -208,6 +210,7 @@ std::vector<MachineSet> ListPartsAfterGroupCrashes(
     if (parts.size() < 2) continue;
     std::ranges::stable_sort(parts, std::greater(), &MachineSet::GetCount);
     const int max_size = parts.front().GetCount();
+    if (parts.size() > max_part_count && parts[max_part_count].GetCount() == max_size) continue;
     if (parts.size() > kPortCount)
       parts.resize(parts[kPortCount].GetCount() == max_size ? 2 : kPortCount);
     const auto largest_count = std::ranges::count(parts, max_size, &MachineSet::GetCount);

@@ -21,10 +21,11 @@ using LinkPredicate = std::function<bool(LinkId)>;
 
 // Returns the same for the crashes of hosts or racks with several members. `group_indexes` has the
 // host or rack of each machine, or is empty. Only the kPortCount largest parts of a crash are
-// considered, and only two if more than those have the largest size.
+// considered, and only two if more than those have the largest size. A crash that leaves more than
+// `max_part_count` largest parts is ignored.
 [[nodiscard]] std::vector<MachineSet> ListPartsAfterGroupCrashes(
     const Topology& topology, const MachineSet& members, const LinkPredicate& is_down,
-    const std::vector<std::uint16_t>& group_indexes);
+    const std::vector<std::uint16_t>& group_indexes, std::size_t max_part_count = SIZE_MAX);
 
 // Two copies cannot cover three or more largest parts of equal size, so one of those has priority.
 // So has a largest part if others could join to one of at least its size. Returns its machines, or
