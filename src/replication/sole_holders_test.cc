@@ -13,6 +13,9 @@ class SoleHoldersTest : public testing::Test {
   SoleHoldersTest() {
     config_.topology = MakeTorus({2, 2, 1});
     config_.copy_count = 2;
+    config_.expert_count = 1;
+    config_.placement = {std::vector<ExpertId>(config_.GetMachineCount())};
+    registry_.placements.BindConfig(config_);
     AddEpoch({1, 1, 1, 1});
     CompleteRepair();
   }
