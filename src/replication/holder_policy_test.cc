@@ -250,5 +250,54 @@ TEST(RackHoldersTest, BackupOnEightHostsInAlternatingRacksNeedsNoRepair) {
   }
 }
 
+// The candidates are all machines, in ascending order.
+std::optional<MachineId> SelectNextHolder(const ClusterConfig& config,
+                                          const std::vector<MachineId>& holders,
+                                          const std::vector<MachineId>& slow_disks = {}) {
+  const MachineSet members = MachineSet::MakeFull(config.GetMachineCount());
+  HolderPolicy policy(config);
+  policy.SetMembers(members, {});
+  return policy.SelectHolder(holders, {}, members.ToVector(), {MachineSet(), slow_disks},
+                             /*accepts_slow_disk=*/true);
+}
+
+TEST(PartCoverageTest, CrashOfAMachineHasPriorityOverThatOfAHost) {
+  // The crash of machine 2 leaves {0, 1} and {3, 4}, and that of host 1 leaves {0}, {2} and {4}.
+  ClusterConfig config = MakeTestConfig("mesh:5x1x1");
+  config.host_indexes = {0, 1, 2, 1, 3};
+  EXPECT_EQ(SelectNextHolder(config, {0}), 4);
+  EXPECT_EQ(SelectNextHolder(config, {4}), 0);
+}
+
+TEST(PartCoverageTest, HalfOfALineWithOnlySlowDisksGetsACopy) {
+  EXPECT_EQ(SelectNextHolder(MakeTestConfig("mesh:4x1x1"), {0}, /*slow_disks=*/{2, 3}), 2);
+}
+
+TEST(PartCoverageTest, SearchTriesAnotherHostOfTheSamePart) {
+  // Machine 0 shares its host with the whole part {2, 3}.
+  ClusterConfig config = MakeTestConfig("mesh:4x1x1");
+  config.host_indexes = {0, 1, 0, 0};
+  EXPECT_EQ(SelectNextHolder(config, {}), 1);
+}
+
+TEST(PartCoverageTest, SearchTriesAnotherRackAfterThreeHostsOfTheSamePart) {
+  // The crash of host 4 leaves three equal parts. Only machine 3 is in the second rack.
+  ClusterConfig config = MakeTestConfig("15x1x1");
+  config.copy_count = 3;
+  config.host_indexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 4, 9, 10, 11, 12, 4};
+  config.rack_indexes.assign(15, 0);
+  config.rack_indexes[3] = 1;
+  EXPECT_EQ(SelectNextHolder(config, {}), 3);
+}
+
+TEST(PartCoverageTest, LastHolderAndLastUndrainedHolderOfAPartAreNotSurplus) {
+  // Machine 3 is the last holder of {3, 4}, and machine 2 the last undrained one of {2, 3, 4}.
+  const ClusterConfig config = MakeTestConfig("mesh:5x1x1");
+  HolderPolicy policy(config);
+  policy.SetMembers(MachineSet::MakeFull(5), MachineSet(std::vector<MachineId>{3, 4}));
+  std::vector<MachineId> holders{0, 1, 2, 3};
+  EXPECT_THAT(policy.ExtractSurplusHolders(/*rank=*/0, holders), testing::ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -36,5 +36,29 @@ TEST(CrashDomainsTest, LineHasItsHalvesAndATorusNone) {
   }
 }
 
+TEST(CrashDomainsTest, SmallerPartsHavePriority) {
+  std::vector<int> part_sizes;
+  for (const MachineSet& part :
+       ListContinuingParts(MakeTopology("mesh:5x1x1"), MachineSet::MakeFull(5))) {
+    part_sizes.push_back(part.GetCount());
+  }
+  EXPECT_THAT(part_sizes, ElementsAre(2, 2, 3, 3));
+}
+
+TEST(CrashDomainsTest, OnlyThePreferredOfTwoEqualPartsContinuesIfAUnionTiesWithThem) {
+  // Machine 4 has the branches {3, 0} and {7, 6}. The absent machine 2 joins its leaves 1 and 5.
+  const Topology topology = MakeTopology("mesh:3x3x1");
+  const MachineSet members(std::vector<MachineId>{0, 1, 3, 4, 5, 6, 7});
+  const std::set<std::set<MachineId>> cut_links{{0, 1}, {3, 6}};
+  const auto is_down = [&](LinkId link) {
+    return topology.HasLink(link) &&
+           cut_links.contains({topology.GetEndpoint(link).machine,
+                               topology.GetEndpoint(topology.GetReverseLink(link)).machine});
+  };
+  std::vector<MachineSet> parts = ListContinuingParts(topology, members, is_down);
+  std::erase_if(parts, [](const MachineSet& part) { return part.GetCount() != 2; });
+  EXPECT_THAT(parts, ElementsAre(FindPreferredPart(topology, members, is_down)));
+}
+
 }  // namespace
 }  // namespace hulmesh
