@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -179,3 +180,39 @@ def test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result(create
     for name in "bdf":
         kill_host(hosts, name)
     assert_stored_on_serving_host(hosts, "ace", steps)
+
+
+@pytest.mark.xfail(
+    reason="ST41: each result needs a repair, and drain waits until none is pending",
+    raises=TimeoutError,
+    strict=False,
+)
+def test_drain_under_load_finishes_although_each_result_needs_a_repair(create_hosts):
+    # The crash of either rack leaves two equal parts, so each of the four hosts needs a copy.
+    hosts = create_hosts(
+        "--replicas=2",
+        "--link-rate=unlimited",
+        torus="2x2x4",
+        a="z=0 rack=1 etcd",
+        b="z=1 rack=2 etcd",
+        c="z=2 rack=1 etcd",
+        d="z=3 rack=2",
+    )
+    hosts.start_all()
+
+    def run_load(index):
+        ranks = range(4 * index, 4 * index + 4)
+        with hulmesh.connect(hosts.directory / "abc"[index], ranks) as client:
+            batches = make_batches(client, 64)
+            while not drain.done():
+                client.exchange(batches)
+
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(
+            hosts.run, "d", "drain", "--machines=15", "--timeout=15", check=False
+        )
+        run_in_parallel(run_load, range(3))
+    process = drain.result()
+    if process.returncode == 1 and "the copies of all results" in process.stderr:
+        raise TimeoutError(process.stderr)
+    assert process.returncode == 0, process.stderr
