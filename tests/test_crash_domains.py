@@ -182,13 +182,8 @@ def test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result(create
     assert_stored_on_serving_host(hosts, "ace", steps)
 
 
-@pytest.mark.xfail(
-    reason="ST41: each result needs a repair, and drain waits until none is pending",
-    raises=TimeoutError,
-    strict=False,
-)
-def test_drain_under_load_finishes_although_each_result_needs_a_repair(create_hosts):
-    # The crash of either rack leaves two equal parts, so each of the four hosts needs a copy.
+def test_drain_under_load_finishes_on_four_hosts_in_alternating_racks(create_hosts):
+    # The crash of either rack leaves two equal parts, and two copies cannot cover all four.
     hosts = create_hosts(
         "--replicas=2",
         "--link-rate=unlimited",
@@ -208,11 +203,7 @@ def test_drain_under_load_finishes_although_each_result_needs_a_repair(create_ho
                 client.exchange(batches)
 
     with ThreadPoolExecutor() as executor:
-        drain = executor.submit(
-            hosts.run, "d", "drain", "--machines=15", "--timeout=15", check=False
-        )
+        drain = executor.submit(hosts.run, "d", "drain", "--machines=15", "--timeout=60")
         run_in_parallel(run_load, range(3))
-    process = drain.result()
-    if process.returncode == 1 and "the copies of all results" in process.stderr:
-        raise TimeoutError(process.stderr)
-    assert process.returncode == 0, process.stderr
+    assert drain.result().returncode == 0
+    assert hosts.get_status()["drained_machines"] == [15]

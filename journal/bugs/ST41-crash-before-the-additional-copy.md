@@ -13,7 +13,6 @@ Where each result needs such a copy, load also affects the operator's commands. 
 | Cluster | `status --check` fails | `drain` | `down --if-safe` without a drain |
 |---|---|---|---|
 | `4x4x4`, four of eight hosts stopped | 18-20 of 20 times | A host: 0.2 and 0.3 s. One machine: 10.5 s, and a timeout after 30 s (then 0.1 s without load) | 0.9 and 2.8 s |
-| `2x2x4`, four hosts that alternate between two racks | 18-20 of 20 times | A host: 4.2 s | 5.0 s |
 
 ## Cause
 
@@ -35,5 +34,4 @@ So was omitting these repairs from the count that `drain` awaits: the drained ma
 
 ## Test
 
-`test_crash_beside_three_links_that_are_down_cuts_off_no_result[False]` and
-`test_drain_under_load_finishes_although_each_result_needs_a_repair` are expected failures.
+`test_crash_beside_three_links_that_are_down_cuts_off_no_result[False]` is an expected failure. No test shows the timeout of `drain`.

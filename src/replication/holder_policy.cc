@@ -23,6 +23,18 @@ bool HasCopy(const MachineSet& part, std::span<const MachineId> holders) {
   return std::ranges::any_of(holders, [&](MachineId holder) { return part.Contains(holder); });
 }
 
+// Returns a lower bound for the number of holders with which each of `parts` has one.
+int CountDisjointParts(std::span<const MachineSet> parts) {
+  MachineSet machines;
+  int part_count = 0;
+  for (const MachineSet& part : parts) {
+    if (!(part & machines).IsEmpty()) continue;
+    machines = machines | part;
+    ++part_count;
+  }
+  return part_count;
+}
+
 std::vector<MachineSet> ListPartsAfterAnyCrash(const ClusterConfig& config,
                                                const MachineSet& members,
                                                const LinkPredicate& is_down) {
@@ -30,9 +42,12 @@ std::vector<MachineSet> ListPartsAfterAnyCrash(const ClusterConfig& config,
   std::ranges::move(
       ListPartsAfterGroupCrashes(config.topology, members, is_down, config.host_indexes),
       std::back_inserter(parts));
-  std::ranges::move(ListPartsAfterGroupCrashes(config.topology, members, is_down,
-                                               config.rack_indexes, kMaxRackPartCount),
-                    std::back_inserter(parts));
+  std::vector<MachineSet> rack_parts = ListPartsAfterGroupCrashes(
+      config.topology, members, is_down, config.rack_indexes, kMaxRackPartCount);
+  // Otherwise each result would need repairs, also without any fault.
+  if (CountDisjointParts(rack_parts) <= config.copy_count) {
+    std::ranges::move(rack_parts, std::back_inserter(parts));
+  }
   return parts;
 }
 
