@@ -136,3 +136,17 @@ def test_old_credentials_do_not_return_with_a_host_whose_stage_is_unrecorded(hos
         hosts.run(name, "up", "--no-wait", check=False)
     with pytest.raises(AssertionError):
         wait_until(lambda: hosts.get_status().get("member_count") == 5)
+
+
+@pytest.mark.xfail(reason="OP120", raises=AssertionError, strict=False)
+def test_two_live_hosts_can_abandon_a_rotation(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1", c="z=2")
+    hosts.start_all()
+    hosts.create_credentials("new_keys")
+    hosts.create_credentials("next_keys")
+    hosts.rotate("abc", "new_keys")
+    for name in "bc":
+        arguments = ("rotate", "--credentials", tmp_path / "next_keys", "--timeout=2")
+        hosts.assert_refused(name, "unfinished", *arguments)
+    hosts.rotate("abc", "new_keys")
+    hosts.run_step("c")

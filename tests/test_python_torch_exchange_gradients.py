@@ -331,13 +331,15 @@ def test_expert_that_writes_its_parameter_trains_with_two_micro_batches(cluster,
     assert biases.grad.mean(dim=1).tolist() == [1, 1] + [0] * (HIDDEN_SIZE - 2)
 
 
+@pytest.mark.filterwarnings("error:.*modified in place")
 def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
     def apply_update(parameter):
         parameter.detach().sub_(parameter.grad / 4)
         parameter.grad = None
 
     weights = torch.full((2, HIDDEN_SIZE), 2.0, requires_grad=True)
-    weights.register_post_accumulate_grad_hook(apply_update)
+    hook = mock.Mock(side_effect=apply_update)
+    weights.register_post_accumulate_grad_hook(hook)
     rows = x = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
     routing = torch.tensor([[0, -1]]), torch.ones(1, 2)
     with connect_worker(cluster, lambda layer, _, rows: rows * weights[layer].bfloat16()) as client:
@@ -346,6 +348,7 @@ def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
         rows.sum().backward()
     assert (x.grad == 4).all()
     assert (weights == 1.5).all()
+    assert hook.call_count == 1
 
 
 def test_backward_warns_after_a_write_to_a_parameter(cluster):

@@ -98,3 +98,16 @@ def test_repeated_calls_of_buffers_postpone_the_approval_only_for_an_earlier_acc
         clock.sleep(0.75)
         list(experts.buffers())
         assert clock.now == expected_time
+
+
+def test_load_state_dict_waits_for_a_move_if_it_names_an_absent_expert(clock):
+    torch = pytest.importorskip("torch")
+    access, layer = create_access(clock), torch.nn.Module()
+    layer.local_experts = _wrappers.LayerExperts(lambda: access.order_traversal(0))
+    layer.register_load_state_dict_pre_hook(lambda module, *_: list(module.parameters()))
+    layer.state_dict()
+    access.begin_change()
+    clock.events = [(5, access.record_decision)]
+    clock.sleep(0.75)
+    layer.load_state_dict({"local_experts.3.weight": torch.ones(1)}, strict=False)
+    assert clock.now == 5

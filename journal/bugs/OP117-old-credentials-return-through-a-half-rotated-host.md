@@ -26,6 +26,8 @@ Having the root exclude hosts whose record lags the last barrier was not built: 
 
 One more read of etcd, and 5 s before the error.
 
+A rotation back to the first credentials also exits with 0 beside such a host, since only records with the target's fingerprint are checked. No test shows that case.
+
 ## Test
 
 `tests/test_missed_rotations.py`, where the host with an unrecorded stage is an expected failure.

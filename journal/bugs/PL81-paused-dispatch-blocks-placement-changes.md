@@ -36,6 +36,8 @@ A worker that is paused while it gains experts delays repairs until it has been 
 
 A pause after the dispatch's `timeout` can fail a step that would have committed later.
 
+A rank that is paused after its own combine can fail the step too, and the error then names its live peer.
+
 ## Test
 
 `tests/test_placement_open_dispatch.py`, where the repairs beside a live client's open handle and beside a paused load are expected failures.

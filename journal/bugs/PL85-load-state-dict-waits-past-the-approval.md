@@ -15,14 +15,17 @@ Between two barriers, all processes took `state_dict()` and loaded an edited cop
 ## Fix
 
 Those two calls return no expert to the caller. They do not wait within 1 s of an access that preceded the change, and they postpone the approval. `ParameterAccess` recognizes them by the call stack.
+`load_state_dict()` still waits if its dictionary names an expert that the module lacks.
 
 ## Failed attempt
 
 Skipping the wait for all traversals in that second: a process that had just counted its parameters then missed its prepared replicas, and all passes raised.
 
+At first, `load_state_dict()` never waited in that second. If only the receiver had made an earlier access, no process wrote the moving experts, with no error.
+
 ## Cost
 
-Such a call delays a move by up to 1 s more. In that second, `load_state_dict()` reaches only the experts of the installed placement.
+Such a call delays a move by up to 1 s more.
 
 ## Test
 

@@ -32,6 +32,8 @@ None. A larger `--copies` avoids it if that many holders can cover the parts. `d
 Letting the step wait for the additional copies was rejected unbuilt: the router plans at most three backup paths, and the parts can need more.
 So was omitting these repairs from the count that `drain` awaits: the drained machine may have the only copy of a part.
 
+Six hosts in the racks 1, 2, 3, 1, 2, 3 also need such repairs without a fault, since `CountDisjointParts` is only a lower bound. `drain` took 4-11 s there.
+
 ## Test
 
 `test_crash_beside_three_links_that_are_down_cuts_off_no_result[False]` is an expected failure. No test shows the timeout of `drain`.

@@ -4,7 +4,8 @@ import contextlib
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 # Seconds from an access to the earliest approval of a change. A write by then rejects the change.
 _APPROVAL_DELAY = 1
@@ -13,12 +14,25 @@ _APPROVAL_DELAY = 1
 _CHANGE_TIMEOUT = 10
 
 
+def _has_named_experts(module: Any, names: Iterable[str]) -> bool:
+    """Returns whether `module` has each expert that occurs in the parameter `names`."""
+    try:
+        for name in names:
+            if "local_experts." in name:
+                module.get_submodule(name.rpartition(".")[0])
+    except AttributeError:
+        return False
+    return True
+
+
 def _returns_no_parameters() -> bool:
-    """Returns whether the traversal belongs to a call that gives the caller no expert to write."""
-    return any(
-        frame.f_code.co_qualname in ("Module.load_state_dict", "Module.named_buffers")
-        for frame, _ in traceback.walk_stack(None)
-    )
+    """Returns whether the traversal belongs to a call that needs no prepared expert."""
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_code.co_qualname == "Module.named_buffers":
+            return True
+        if frame.f_code.co_qualname == "Module.load_state_dict":
+            return _has_named_experts(frame.f_locals["self"], frame.f_locals["state_dict"])
+    return False
 
 
 class ParameterAccess:
