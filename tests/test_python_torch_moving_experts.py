@@ -811,8 +811,14 @@ def test_conversion_and_freeze_during_a_slow_move_reach_the_new_experts(model_jo
     assert_logits_are_close(compute_logits(models[1]), compute_logits(create_model().float()))
 
 
+def disable_write_polling(monkeypatch, model):
+    """Makes a write after the approval behave like one directly before the switch."""
+    monkeypatch.setattr(model.expert_parallelism._guard, "_start_write_polling", lambda: None)
+
+
 def test_write_that_misses_the_new_experts_of_a_slow_move_raises(model_job, monkeypatch):
     _, operator, models = model_job
+    disable_write_polling(monkeypatch, models[1])
     set_change_timeout(monkeypatch, 0)
     with hold_placement(model_job, monkeypatch, MOVED_ROW, 0):
         negate_named_experts(models[1])
@@ -854,6 +860,27 @@ def test_write_through_the_modules_reaches_a_prepared_replica(
             overwrite_experts(model)
     for model in models:
         assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
+@pytest.mark.parametrize("row", [REPLICA_ROW, MOVED_ROW], ids=["replica", "move"])
+@pytest.mark.parametrize("slow_rank", [0, 1], ids=["slow_owner", "slow_receiver"])
+def test_write_after_the_approval_abandons_a_slow_change(model_job, monkeypatch, row, slow_rank):
+    _, operator, models = model_job
+    is_approved, is_released = threading.Event(), threading.Event()
+    overwrite_experts = negate_first_experts_by_name if slow_rank else negate_named_experts
+    set_change_timeout(monkeypatch, 0)
+    insert_callback(monkeypatch, models[slow_rank], "check_trainable_names", is_released.wait)
+    insert_callback(monkeypatch, models[1 - slow_rank], "check_trainable_names", is_approved.set)
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
+        cleanup.callback(is_released.set)
+        change = executor.submit(operator.apply_placement, [row])
+        assert is_approved.wait(60)
+        overwrite_experts(models[1 - slow_rank])
+        assert "differs from the checkpoint" in str(change.exception(30))
+    overwrite_experts(models[slow_rank])
+    expected = compute_negated_logits(slice(4 if slow_rank else 8))
+    for model in models:
+        assert_logits_are_close(compute_logits(model), expected)
 
 
 @pytest.mark.xfail(strict=True, reason="an overdue traversal omits the prepared replicas (PL72)")
@@ -1047,6 +1074,7 @@ def test_write_to_a_dropped_expert_raises_until_it_is_repeated(model_job, monkey
 @pytest.mark.parametrize("row", [REPLICA_ROW, MOVED_ROW], ids=["replica", "move"])
 def test_write_that_a_slow_change_has_missed_can_be_repeated(model_job, monkeypatch, row):
     models = model_job[2]
+    disable_write_polling(monkeypatch, models[1])
     set_change_timeout(monkeypatch, 0)
     set_write_timeout(monkeypatch, 0)
     with hold_placement(model_job, monkeypatch, row, 0):

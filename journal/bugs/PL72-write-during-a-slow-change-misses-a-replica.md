@@ -1,4 +1,4 @@
-# PL72: a write during a slow change misses a prepared replica (open)
+# PL72: a write during a slow change misses a prepared replica (partly open)
 
 ## Found by
 
@@ -11,17 +11,24 @@ Processes overwrite experts through `named_parameters()` during a change that ad
 ## Cause
 
 After its 10 s wait, a traversal lists the installed placement, without the loaded replicas. `get_expert_parameters()` has them.
+The write should then have rejected the change, but the processes had approved it long before, and only an expert call checked the weights again.
 
-## Partial fix
+## Fix
 
-A second write through `get_expert_parameters()` or the model's parameters ends the errors. It had no effect, since `ReplicaGuard` counted the omitted experts as unverified, which only their removal clears. `MissedWriteDetector` now tracks them until they are overwritten or removed. The cost is that the first pass waits 5 s for that write before it raises.
+From its approval of a move until the decision, a process whose caller has accessed the parameters checks its experts every 0.1 s. It declares a write, which abandons the change.
+
+If the switch comes first, a second write through `get_expert_parameters()` or the model's parameters ends the errors. It had no effect, since `ReplicaGuard` counted the omitted experts as unverified, which only their removal clears. `MissedWriteDetector` now tracks them until they are overwritten or removed. The cost is that the first pass waits 5 s for that write before it raises.
 
 ## What remains
 
 The other ranks' error says "Apply the previous placement", and that can be rejected: a process that has overwritten its new replica refuses to lose it. A second write recovers, and so does a placement that removes only the missed replicas.
 
-The first write still misses the replicas. Listing the prepared replicas would shift the indexes as in PL58, with wrong outputs in place of an error. A wait without a timeout would block a process whose machine is down (PL71).
+The first write still misses the replicas if the switch falls between the receiver's traversal and the first declaration of a write. Listing the prepared replicas would shift the indexes as in PL58, with wrong outputs in place of an error. A wait without a timeout would block a process whose machine is down (PL71).
+
+## Cost
+
+The checks take up to 10% of a core during a move, so their interval grows with the number of experts. A slow change is now also abandoned after a write through `get_expert_parameters()`.
 
 ## Test
 
-`test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, and `test_write_that_a_slow_change_has_missed_can_be_repeated`, both in `tests/test_python_torch_moving_experts.py`.
+`test_write_after_the_approval_abandons_a_slow_change`, `test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, and `test_write_that_a_slow_change_has_missed_can_be_repeated`, all in `tests/test_python_torch_moving_experts.py`.

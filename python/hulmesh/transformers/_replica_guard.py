@@ -19,6 +19,7 @@ from hulmesh.transformers._processes import call_with_retries
 # Seconds for which a process waits for its own write to an expert that another one has written.
 _WRITE_TIMEOUT = 5
 _WRITE_POLL_SECONDS = 0.1
+_POLL_INTERVAL_FACTOR = 10  # The minimum interval of a poll, as a multiple of its CPU time.
 
 
 class _WeightState(enum.Enum):
@@ -57,6 +58,8 @@ class ReplicaGuard:
         self._missed_write_lock = threading.Lock()
         self._missed_key: ExpertKey | None = None  # Makes the declared state inconsistent.
         self._recovery_thread: threading.Thread | None = None
+        self._approval_thread: threading.Thread | None = None
+        self._has_approved_move = False  # Until the decision on that move.
         self._timeout = timeout
         # The hosts of this rank's experts: in use, in the latest consistent placement, in the
         # prepared one, and in that one once this process has approved it.
@@ -95,8 +98,9 @@ class ReplicaGuard:
         self._is_checked.set()
         with self._declaration_lock:
             self._close_marker()
-        if (thread := self._recovery_thread) is not None:
-            thread.join()
+        for thread in (self._recovery_thread, self._approval_thread):
+            if thread is not None:
+                thread.join()
         self._writes.close()
 
     def get_writable_weights(self) -> dict[ExpertKey, dict[str, Any]]:
@@ -188,6 +192,8 @@ class ReplicaGuard:
             self._experts.check_trainable_names()
         if not self._is_modified:
             self._approved_hosts = self._prepared_hosts
+            if self._is_moving:
+                self._start_write_polling()
         self._is_checked.set()
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
@@ -201,6 +207,25 @@ class ReplicaGuard:
         if os.getpid() == self._process_id and threading.get_ident() != self._callback_thread_id:
             self._is_accessed = True
             self._access.order_traversal(layer)
+
+    def _start_write_polling(self) -> None:
+        self._has_approved_move = True
+        if self._approval_thread is None:
+            thread = threading.Thread(target=self._poll_writes, daemon=True)
+            thread.start()
+            self._approval_thread = thread
+
+    def _poll_writes(self) -> None:
+        """Declares a write that follows this process's approval, which abandons the move."""
+        poll_time = time.monotonic()
+        while not self._is_closed:
+            time.sleep(_WRITE_POLL_SECONDS)
+            if self._has_approved_move and self._is_accessed and time.monotonic() >= poll_time:
+                start_cpu_time = time.thread_time()
+                with contextlib.suppress(Error, KeyError):  # The switch may drop an expert.
+                    self.declare_changes(self._current_keys)
+                duration = time.thread_time() - start_cpu_time
+                poll_time = time.monotonic() + _POLL_INTERVAL_FACTOR * duration
 
     def _update_missed_key(self) -> ExpertKey | None:
         """Waits for a write that other processes have made, unless it is already overdue."""
@@ -247,6 +272,7 @@ class ReplicaGuard:
         prepared_keys = None if next_keys == current_keys else next_keys
         adds_host = any(self._prepared_hosts[key] - ranks for key, ranks in self._hosts.items())
         self._is_moving = prepared_keys is not None or adds_host
+        self._has_approved_move &= self._is_moving
         self._experts.installed_keys.update(self._hosts)
         self._experts.set_slot_order(status.current_slots, self._experts.list_keys(status.experts))
         self._retiring_keys = self._experts.get_assigned_keys() - {*current_keys, *next_keys}
