@@ -100,10 +100,6 @@ def update_without_optimizer(model, delay):
     model.zero_grad(set_to_none=False)
 
 
-def update_only_the_head(model, delay):
-    torch.optim.SGD(model.lm_head.parameters(), lr=0).step()
-
-
 def update_with_zero_gradients(model, delay):
     """As in a process whose experts have received no rows. Weight decay changes them."""
     optimizer = torch.optim.AdamW(list_expert_parameters(model), lr=1, weight_decay=2)
@@ -135,19 +131,21 @@ def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
             (search,) = tuple(generate_search())
         finally:
             is_tuple_finished.set()
-    assert search.result()[id(parameter)] == 4
+    assert id(parameter) in search.result()
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
 @pytest.mark.parametrize("clears_gradients", [False, True])
-def test_evaluation_waits_for_the_copy_of_master_weights(clears_gradients, monkeypatch):
+def test_evaluation_waits_for_the_copy_of_master_weights(clears_gradients, dtype, monkeypatch):
     monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
 
     def check_rank(rank, model, barrier):
-        pairs = [(each, each.detach().float()) for each in list_expert_parameters(model)]
+        parameters = list_expert_parameters(model)
+        pairs = [(each, each.detach().to(dtype, copy=True)) for each in parameters]
         optimizer = torch.optim.SGD([master for _, master in pairs], lr=3)
         run_backward(model, rank)
         for parameter, master in pairs:
-            master.grad = None if parameter.grad is None else parameter.grad.float()
+            master.grad = None if parameter.grad is None else parameter.grad.to(dtype)
         if clears_gradients:
             model.zero_grad()
         optimizer.step()
@@ -163,12 +161,27 @@ def test_evaluation_waits_for_the_copy_of_master_weights(clears_gradients, monke
         run_model_ranks(cluster, check_rank)
 
 
+def test_evaluation_waits_for_a_manual_update_after_the_step_of_another_optimizer(monkeypatch):
+    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
+
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        torch.optim.SGD(model.lm_head.parameters(), lr=0).step()
+        barrier()
+        update_without_optimizer(model, lambda: time.sleep(2 * rank))
+        actual = compute_logits(model.eval())
+        barrier()
+        assert_logits_are_close(actual, compute_logits(model))
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
 @pytest.mark.parametrize(
     "update_model",
     [
         update_with_two_optimizers,
         update_without_optimizer,
-        update_only_the_head,
         update_with_zero_gradients,
     ],
 )
@@ -221,22 +234,29 @@ def test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode():
         run_model_ranks(cluster, check_rank)
 
 
-@pytest.mark.parametrize("kind", ["manual_update", "autograd_grad", "accumulation"])
+@pytest.mark.parametrize("kind", ["manual_update", "head_update", "autograd_grad", "accumulation"])
 def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kind):
     def check_rank(rank, model, barrier):
         prompt, parameters = make_prompt(rank), list_expert_parameters(model)
+        if kind == "head_update":
+            parameters = model.lm_head.parameters()
         optimizer = None if kind == "manual_update" else torch.optim.SGD(parameters, lr=0)
         loss = model.train()(prompt, labels=prompt).loss
         if kind == "autograd_grad":
             torch.autograd.grad(loss, model.get_input_embeddings().weight)
         else:
             loss.backward()
+        if kind == "head_update":
+            optimizer.step()
         barrier()
         if rank == 0:
             assert_logits_are_close(compute_logits(model.eval()), expected)
         if kind == "accumulation":
             run_backward(model, rank)
             optimizer.step()
+        barrier()
+        update = model.expert_parallelism._update
+        assert update._waited_seconds < update._timeout
 
     expected = compute_logits(create_model())
     with start_model_cluster() as cluster:

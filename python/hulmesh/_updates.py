@@ -21,33 +21,20 @@ _MAX_POLL_SECONDS = 0.1  # A longer interval is a stall, which has delayed the u
 _UNCERTAIN_UPDATE_TIMEOUT = 5
 
 
-def _list_optimized_tensors(optimizer: Any) -> list[torch.Tensor]:
-    groups = getattr(optimizer, "param_groups", ())  # Absent during its construction.
-    return [each for group in groups for each in group["params"]]
-
-
 def list_parameter_ids(optimizer: Any) -> list[int]:
-    return [id(each) for each in _list_optimized_tensors(optimizer)]
+    groups = getattr(optimizer, "param_groups", ())  # Absent during its construction.
+    return [id(each) for group in groups for each in group["params"]]
 
 
-def _find_optimized_ids() -> dict[int, int]:
-    """Maps the id of each parameter of an optimizer to its element size. PyTorch has no list of its
-    optimizers, and no hook for their construction."""
+def _find_optimized_ids() -> set[int]:
+    """Returns the ids of all optimizers' parameters. PyTorch has no list of its optimizers, and no
+    hook for their construction."""
     classes = [torch.optim.Optimizer]
     for each_class in classes:
         classes += each_class.__subclasses__()
     # `gc.get_objects` would also reference other threads' unfinished tuples, which then raise.
     optimizers = (o for o in gc.get_referrers(*classes) if type(o) in classes)
-    parameters = (each for optimizer in optimizers for each in _list_optimized_tensors(optimizer))
-    return {id(each): each.dtype.itemsize for each in parameters}
-
-
-def _may_have_masters(parameters: list[Any], element_sizes: dict[int, int]) -> bool:
-    """Returns whether one of `parameters` has no optimizer, and is narrower than one that has."""
-    max_size = max(element_sizes.values(), default=0)
-    return any(
-        id(each) not in element_sizes and each.element_size() < max_size for each in parameters
-    )
+    return {each for optimizer in optimizers for each in list_parameter_ids(optimizer)}
 
 
 class PendingUpdate:
@@ -55,9 +42,9 @@ class PendingUpdate:
     applied and that is not cleared. `wait_for_update` raises after `timeout` seconds.
 
     Unless an optimizer has a parameter with a nonzero gradient, the caller may never update it, so
-    the update counts as complete after _UNCERTAIN_UPDATE_TIMEOUT. An optimizer's step shows that
-    the parameters of no optimizer stay unchanged, unless an optimizer has wider ones. Those may be
-    master weights, which the caller copies after the step, and after it has cleared the gradients.
+    the update counts as complete after _UNCERTAIN_UPDATE_TIMEOUT. If the optimizers omit a
+    trainable parameter, neither their steps nor cleared gradients shorten that wait, since the
+    caller may write the parameter afterwards, as from master weights.
     """
 
     def __init__(self, list_parameters: Callable[[], list[Any]], timeout: float) -> None:
@@ -120,17 +107,17 @@ class PendingUpdate:
             torch.cuda.current_stream(device).synchronize()
         self._updated_ids = self._updated_ids.union(list_parameter_ids(optimizer))
 
-    def _is_pending(
-        self, find_optimized_ids: Callable[[], dict[int, int]], is_overdue: bool
-    ) -> bool:
+    def _is_pending(self, find_optimized_ids: Callable[[], set[int]], is_overdue: bool) -> bool:
         updated_ids = self._updated_ids
         parameters = [
             each
             for each in self._list_parameters()
             if each.requires_grad and id(each) not in updated_ids
         ]
-        if parameters and not is_overdue and _may_have_masters(parameters, find_optimized_ids()):
-            return True
+        if parameters and not is_overdue:
+            optimized_ids = updated_ids | find_optimized_ids()
+            if optimized_ids and not optimized_ids.issuperset(map(id, parameters)):
+                return True
         for parameter in parameters:
             gradient = parameter.grad
             if gradient is None and self._has_gradients:
@@ -139,7 +126,7 @@ class PendingUpdate:
             if is_overdue and not is_nonzero:
                 continue
             is_cleared = self._has_gradients and not is_nonzero
-            may_change_manually = not (is_overdue or updated_ids or is_cleared)
+            may_change_manually = not (is_overdue or is_cleared)
             # Momentum and weight decay change a parameter whose gradient is zero.
             if may_change_manually or id(parameter) in find_optimized_ids():
                 return True
