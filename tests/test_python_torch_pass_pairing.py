@@ -103,12 +103,34 @@ def test_exception_between_the_two_passes_of_an_iteration_shifts_no_iteration():
         run_model_ranks(cluster, check_rank, lockstep=True)
 
 
-def run_training_loop(errors, passes="F", has_barrier=False, prepare_model=None, **options):
+def run_ranks_until_assertion(cluster, check_rank, models=None, **options):
+    """Like `run_model_ranks`, for a rank that may fail an assertion while others wait in a step.
+    Raises that assertion, and not the errors that the others get when the rank disconnects."""
+
+    def record_assertion(*arguments):
+        try:
+            return check_rank(*arguments)
+        except AssertionError as error:
+            assertion_errors.append(error)
+            raise
+
+    assertion_errors = []
+    try:
+        return run_model_ranks(cluster, record_assertion, models, **options)
+    finally:
+        if assertion_errors:
+            raise assertion_errors[0]
+
+
+def run_training_loop(
+    errors, passes="F", has_barrier=False, prepare_model=None, allowed_failures=None, **options
+):
     """Runs two ranks that skip the batch of a failed iteration, and returns the indexes of those
     iterations for each rank. Asserts that the last iteration has the experts' right gradients.
 
     `passes` has an F for each forward pass with gradients, and an N for each without. `errors` maps
     (rank, iteration, pass) to a location of `inject_error`, or to "caller" for before the call.
+    A failed iteration outside `allowed_failures` ends the test before the next timeout.
     """
 
     def run_iteration(model, rank, iteration):
@@ -136,11 +158,12 @@ def run_training_loop(errors, passes="F", has_barrier=False, prepare_model=None,
             try:
                 run_iteration(model, rank, iteration)
             except (MemoryError, hulmesh.StepFailed):
+                assert iteration != last_iteration
+                assert allowed_failures is None or iteration in allowed_failures
                 failed_iterations.append(iteration)
             if has_barrier:
                 barrier()
         barrier()
-        assert last_iteration not in failed_iterations
         assert_expert_gradients_are_plain(model, plain)
         return failed_iterations
 
@@ -149,7 +172,11 @@ def run_training_loop(errors, passes="F", has_barrier=False, prepare_model=None,
         with mock.patch.object(plain, "zero_grad"):
             run_iteration(plain, rank, last_iteration)
     with start_model_cluster() as cluster:
-        return run_model_ranks(cluster, check_rank, timeout=15, **options)
+        return run_ranks_until_assertion(cluster, check_rank, timeout=15, **options)
+
+
+def assert_iterations_fail(expected, errors, passes="F", **options):
+    assert run_training_loop(errors, passes, allowed_failures=expected, **options) == [expected] * 2
 
 
 def run_evaluation(model):
@@ -163,7 +190,7 @@ expect_unpaired_passes = pytest.mark.xfail(strict=True, raises=AssertionError, r
 @expect_unpaired_passes
 @pytest.mark.parametrize("location", ["model", "first_layer"])
 def test_skipped_batch_after_an_exception_before_the_first_layer_shifts_no_iteration(location):
-    assert run_training_loop({(1, 0, 0): location}) == [[0]] * 2
+    assert_iterations_fail([0], {(1, 0, 0): location})
 
 
 @expect_unpaired_passes
@@ -173,12 +200,12 @@ def test_second_exception_before_the_first_layer_fails_its_own_iteration(
     earlier_location, has_barrier
 ):
     errors = {(1, 0, 0): earlier_location, (1, 1, 0): "first_layer"}
-    assert run_training_loop(errors, has_barrier=has_barrier) == [[0, 1]] * 2
+    assert_iterations_fail([0, 1], errors, has_barrier=has_barrier)
 
 
 def test_exception_of_all_processes_before_the_first_layer_fails_no_further_iteration():
     errors = {(rank, 0, 0): "first_layer" for rank in range(2)}
-    assert run_training_loop(errors) == [[0]] * 2
+    assert_iterations_fail([0], errors)
 
 
 def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iteration():
@@ -186,7 +213,7 @@ def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iterat
         model.gradient_checkpointing_enable({"use_reentrant": True})
 
     errors = {(1, 0, 0): "second_layer"}
-    assert run_training_loop(errors, prepare_model=enable_checkpoints) == [[0]] * 2
+    assert_iterations_fail([0], errors, prepare_model=enable_checkpoints)
 
 
 @pytest.mark.parametrize(
@@ -198,8 +225,7 @@ def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iterat
     ],
 )
 def test_exception_after_a_lockstep_evaluation_shifts_no_iteration(errors, passes, expected):
-    failures = run_training_loop(errors, passes, prepare_model=run_evaluation, lockstep=True)
-    assert failures == [expected] * 2
+    assert_iterations_fail(expected, errors, passes, prepare_model=run_evaluation, lockstep=True)
 
 
 @expect_unpaired_passes
@@ -211,7 +237,7 @@ def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
     iteration, index, location
 ):
     errors = {(1, iteration, index): location}
-    assert run_training_loop(errors, "FF", has_barrier=True) == [[iteration]] * 2
+    assert_iterations_fail([iteration], errors, "FF", has_barrier=True)
 
 
 @expect_unpaired_passes
@@ -222,8 +248,7 @@ def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(
         model._call_impl = model.forward
 
     errors = {(1, 1, 0): location}
-    failures = run_training_loop(errors, "FF", has_barrier=True, prepare_model=bypass_hooks)
-    assert failures == [[1]] * 2
+    assert_iterations_fail([1], errors, "FF", has_barrier=True, prepare_model=bypass_hooks)
 
 
 @pytest.mark.parametrize(
@@ -375,10 +400,13 @@ def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_a
             if own_fault == "late":
                 assert has_joiner_failed.wait(60)
             model.zero_grad()
-            with contextlib.suppress(MemoryError, hulmesh.Error), contextlib.ExitStack() as hooks:
-                if own_fault == "exception":
-                    hooks.enter_context(inject_error(model, "first_layer"))
-                run_backward(model, rank)
+            try:
+                with contextlib.ExitStack() as hooks:
+                    if own_fault == "exception":
+                        hooks.enter_context(inject_error(model, "first_layer"))
+                    run_backward(model, rank)
+            except (MemoryError, hulmesh.Error):
+                assert attempt < 3
             if (rank, attempt) == (2, fault_attempt):
                 has_joiner_failed.set()
             barrier()
@@ -388,7 +416,7 @@ def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_a
     run_backward(plain, 2)
     models = [create_model() for _ in range(3)]
     with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
-        run_model_ranks(cluster, check_rank, models, lockstep=True, timeout=15)
+        run_ranks_until_assertion(cluster, check_rank, models, lockstep=True, timeout=15)
 
 
 def test_process_repeats_a_call_alone_in_the_first_pass_after_a_join():
