@@ -193,6 +193,28 @@ def test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank(client
     assert 4 in first
 
 
+@pytest.mark.parametrize("second_layer", [0, 1])
+def test_ranks_that_continue_stay_paired_after_repeated_timeouts(clients, second_layer):
+    """The failed calls are those of a job with a barrier that restarts a pass of two calls."""
+
+    def assert_call_fails(caller, step):
+        with pytest.raises((hulmesh.StepFailed, hulmesh.OutcomeUnknown)):
+            step.result()
+        assert not caller.get_outcome(step).is_committed
+
+    client, peer = clients
+    peer.submit({}, timeout=2)
+    assert_call_fails(peer, peer.submit({}, second_layer))
+    assert_call_fails(client, client.submit({}))
+    for _ in range(2):
+        peer_step = peer.submit({}, timeout=2)
+        assert_call_fails(client, client.submit({}))
+        assert_call_fails(peer, peer_step)
+    fifth_step = peer.submit({})
+    assert_call_fails(client, client.submit({}))
+    assert client.exchange({}).step == fifth_step.result().step
+
+
 def test_synchronize_of_a_joiner_does_not_wait_for_its_rejection(cluster, clients):
     cluster.inject_fault("kill", machine=1)
     assert clients[0].exchange({}).lost_ranks == [1]

@@ -14,8 +14,17 @@ An `exchange` has early outputs without its peers' calls, so the other rank had 
 
 ## Fix
 
-None; no design was built. The rank's calls are those of one that is late in each pass, and a repetition of such a call has shifted the iterations (CN67).
-An automatic `synchronize` would break callers that continue with the same sequence of calls.
+None. To resume, the late rank's n-th call must pair with a later one of its peer, since the collective keeps the two n-th calls from overlapping.
+But a job that continues with the same sequence of calls makes the same calls, with the same outcomes, for as many timeouts as its rank stays late. Its n-th calls must pair.
+So any rule that resumes the first job after some number of failures pairs different calls of the second.
+
+Layers and labels do not tell the two apart. Both are optional, and the second job may have passed a wrong one in a call that failed anyway.
+
+## Failed attempts
+
+A prototype synchronized after a client's second failure. The job resumed, but in one that continues, one rank's third call committed with the other's fourth.
+
+A failure with `JOIN` was not built. It would break a job that continues and never replaces a process, and so needs no handler for that reason.
 
 ## Cost
 
@@ -24,3 +33,4 @@ Such a job must call `synchronize` after each failure.
 ## Test
 
 `test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank` in `tests/test_python_restarts.py`, an expected failure.
+`test_ranks_that_continue_stay_paired_after_repeated_timeouts` is the second job, which the prototype failed.
