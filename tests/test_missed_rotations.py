@@ -7,7 +7,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from hosts_support import run_in_parallel
 from python_support import wait_until
+
+
+def make_rotation(hosts, keys, timeout=60):
+    return "rotate", "--credentials", hosts.directory / keys, f"--timeout={timeout}"
+
+
+def interrupt_rotation(hosts, name, keys):
+    """Leaves the host in the stage in which it also accepts `keys`."""
+
+    def enter_first_stage():
+        hosts.assert_refused(name, "after 1 s", *make_rotation(hosts, keys, 1))
+        return (hosts.directory / name / "credentials.alternate").exists()
+
+    wait_until(enter_first_stage)
 
 
 def test_host_follows_the_cluster_after_a_rotation_to_other_credentials(
@@ -18,13 +33,10 @@ def test_host_follows_the_cluster_after_a_rotation_to_other_credentials(
     for name in ("wrong_keys", "new_keys", "unused_keys"):
         run_hulmesh("credentials", "--output", tmp_path / name)
     hosts.run("c", "down")
+
+    interrupt_rotation(hosts, "c", "wrong_keys")
     hosts.rotate("ab", "new_keys")
-
-    def make_rotation(name):
-        return "rotate", "--credentials", tmp_path / name, "--timeout=1"
-
-    hosts.assert_refused("c", "unfinished after 1 s", *make_rotation("wrong_keys"))
-    hosts.assert_refused("c", "is unfinished; run", *make_rotation("unused_keys"))
+    hosts.assert_refused("c", "is unfinished; run", *make_rotation(hosts, "unused_keys", 1))
     hosts.rotate("c", "new_keys")
     hosts.run("c", "up")
     hosts.wait_until_healthy()
@@ -123,7 +135,6 @@ def test_rotation_fails_while_an_absent_host_accepts_both_credentials(
     assert hosts.get_status()["dead_machines"] == [4]
 
 
-@pytest.mark.xfail(reason="OP117", raises=pytest.fail.Exception, strict=True)
 def test_old_credentials_do_not_return_with_a_host_whose_stage_is_unrecorded(hosts, tmp_path):
     for name in "bca":
         hosts.run(name, "down")
@@ -134,19 +145,55 @@ def test_old_credentials_do_not_return_with_a_host_whose_stage_is_unrecorded(hos
     hosts.run("a", *rotation)
     for name in "bc":
         hosts.run(name, "up", "--no-wait", check=False)
-    with pytest.raises(AssertionError):
-        wait_until(lambda: hosts.get_status().get("member_count") == 5)
+    wait_until(lambda: "their credentials differ" in (tmp_path / "b/cluster.log").read_text())
+    time.sleep(2)  # An epoch would admit both by then.
+    assert hosts.get_status()["dead_machines"] == [3, 4]
 
 
-@pytest.mark.xfail(reason="OP120", raises=AssertionError, strict=False)
-def test_two_live_hosts_can_abandon_a_rotation(create_hosts, tmp_path):
-    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1", c="z=2")
+def test_rotation_back_fails_while_an_absent_host_accepts_both_credentials(hosts):
+    interrupt_rotation(hosts, "b", "new_keys")
+    for name in "bc":
+        hosts.run(name, "down")
+    hosts.assert_refused("a", "hosts b still accept", *make_rotation(hosts, "keys"))
+    hosts.run("a", *make_rotation(hosts, "keys"), "--ignore-host=b")
+    hosts.rotate("b", "keys")
+    assert "hosts c were absent" in hosts.rotate("a", "keys")[0]
+
+
+def test_late_host_never_accepts_both_credentials(hosts, tmp_path):
+    hosts.run("c", "down")
+    hosts.rotate("ab", "new_keys")
+    token_path = tmp_path / "c/credentials/dashboard.token"
+    token_path.write_text("token")
+    assert hosts.rotate("c", "new_keys")[0].startswith("this host has deleted the old credentials")
+    assert [path.name for path in tmp_path.glob("c/credentials*")] == ["credentials"]
+    assert token_path.read_text() == "token"
+    hosts.run("c", "up")
+    hosts.run_step("c")
+
+
+@pytest.mark.parametrize("live_hosts", ["abcd", "abc"])
+def test_two_live_hosts_can_abandon_a_rotation(create_hosts, tmp_path, live_hosts):
+    hosts = create_hosts("--replicas=4", a="z=0 etcd", b="z=1", c="z=2", d="z=3")
     hosts.start_all()
     hosts.create_credentials("new_keys")
     hosts.create_credentials("next_keys")
-    hosts.rotate("abc", "new_keys")
+    if "d" not in live_hosts:
+        hosts.run("d", "down")
+    hosts.rotate(live_hosts, "new_keys")
     for name in "bc":
-        arguments = ("rotate", "--credentials", tmp_path / "next_keys", "--timeout=2")
-        hosts.assert_refused(name, "unfinished", *arguments)
-    hosts.rotate("abc", "new_keys")
+        interrupt_rotation(hosts, name, "next_keys")
+    hosts.rotate(live_hosts, "new_keys")
+    assert list(tmp_path.glob("*/credentials.alternate")) == []
     hosts.run_step("c")
+
+
+def test_first_rotation_can_be_abandoned_before_the_etcd_host_has_begun(hosts, tmp_path):
+    interrupt_rotation(hosts, "b", "new_keys")
+    # Host b writes no barrier before its own timeout, which is later than that of host a.
+    timeouts = {"a": 30, "b": 60, "c": 60}
+    run_in_parallel(
+        lambda name: hosts.run(name, *make_rotation(hosts, "keys", timeouts[name])), "abc"
+    )
+    assert list(tmp_path.glob("*/credentials.alternate")) == []
+    hosts.run_step("b")

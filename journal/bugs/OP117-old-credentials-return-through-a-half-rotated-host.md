@@ -1,4 +1,4 @@
-# OP117: the old credentials return through a half-rotated host (partly open)
+# OP117: the old credentials return through a half-rotated host
 
 ## Found by
 
@@ -14,20 +14,20 @@ Such a host links to the cluster with the new key and to its neighbor with the o
 
 ## Fix
 
-`rotate` finishes, but exits with 1 and names the remedy while another host's record in etcd shows an unfinished stage. `--ignore-host` exempts a host that is gone for good.
+`rotate` finishes, but exits with 1 and names the remedy while another host's record in etcd shows an unfinished rotation to or from the target credentials. `--ignore-host` exempts a host that is gone for good.
+A host writes that record before it accepts two credentials. If the cluster has finished by then, the host replaces its credentials in one rename and never accepts both.
 A `rotate` that was paused with its host repeats the check of OP102 when it finds that the others have finished.
 
-## Still open
+## Failed attempts
 
-The cluster still admits such a host. Its stage is unknown if its `rotate` could not reach etcd, and the others then exit with 0.
-Having the root exclude hosts whose record lags the last barrier was not built: membership would depend on the rotation's keys.
+The first fix recorded a stage only after entering it, and read only the records with the target's fingerprint. It missed a host that could not reach etcd, and a rotation back.
+Having the root exclude hosts whose record lags the last barrier was not built: membership would depend on the rotation's keys. So until `rotate` exits with 0, the named host can rejoin.
 
 ## Cost
 
-One more read of etcd, and 5 s before the error.
-
-A rotation back to the first credentials also exits with 0 beside such a host, since only records with the target's fingerprint are checked. No test shows that case.
+One more write and a few reads of etcd for each host, and 5 s before the error. `rotate` changes nothing without etcd.
+Version 0.3.0 recorded a stage late, so a rotation that it began must be finished on that host.
 
 ## Test
 
-`tests/test_missed_rotations.py`, where the host with an unrecorded stage is an expected failure.
+`tests/test_missed_rotations.py`.

@@ -1,4 +1,4 @@
-# OP120: two live hosts cannot abandon a rotation (open)
+# OP120: two live hosts cannot abandon a rotation
 
 ## Found by
 
@@ -10,12 +10,16 @@ After an earlier rotation, two hosts timed out in the first stage of the next. `
 
 ## Cause
 
-OP102's check takes the earlier rotation's barrier, and the other host's record of the abandoned one, for a missed rotation.
+OP102's check took the earlier rotation's barrier, and the other host's record of the abandoned one, for a missed rotation.
 
 ## Fix
 
-Not attempted. OP102's fix stays, since it keeps old credentials out.
+A host's own record shows that it abandons a rotation. The check then covers only the hosts that took part in that rotation and no longer accept the target credentials.
+
+## Cost
+
+One more read of etcd.
 
 ## Test
 
-`test_two_live_hosts_can_abandon_a_rotation` in `tests/test_missed_rotations.py` is an expected failure.
+`test_two_live_hosts_can_abandon_a_rotation` in `tests/test_missed_rotations.py`.

@@ -94,7 +94,7 @@ CommandRunner DefineRotate(CLI::App& command) {
                   "Directory written by `hulmesh credentials`")
       ->required();
   command.add_option("--ignore-host", arguments->ignored_hosts,
-                     "A host that began this rotation and is gone for good");
+                     "A host that has an unfinished rotation and is gone for good");
   AddTimeoutOption(command, *arguments);
   return MakeRunner(arguments, RunRotate);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/check.h"
@@ -32,8 +33,9 @@ constexpr std::array kStageDescriptions{"has not begun", "accepts the new creden
                                         "presents the new credentials",
                                         "has deleted the old credentials"};
 
-// The values of these keys are a fingerprint and a stage. Each host writes its own key, and a host
-// of an etcd member writes the barrier when it finds that all have reached a stage.
+// The values of these keys are of type RotationRecord. Each host writes its own key, first before
+// it accepts two credentials. A host of an etcd member writes the barrier when it finds that all
+// have reached a stage.
 constexpr const char* kHostPrefix = "rotation/host/";
 constexpr const char* kBarrierKey = "rotation/barrier";
 
@@ -44,6 +46,23 @@ constexpr Duration kStoreTimeout = 3s;
 constexpr Duration kAdmissionTime = 6s;
 constexpr Duration kLateRotationTimeout = 5s;
 constexpr std::size_t kMaxNameCount = 8;
+
+struct RotationRecord {
+  std::string target_fingerprint;  // Empty if the key is absent.
+  RotationStage stage = RotationStage::kNotBegun;
+  // Of the credentials that the host will delete. Empty in a barrier, and before version 0.4.0.
+  std::string previous_fingerprint;
+};
+
+RotationRecord ParseRecord(const std::string& value) {
+  RotationRecord record;
+  int stage = 0;
+  std::istringstream(value) >> record.target_fingerprint >> stage >> record.previous_fingerprint;
+  record.stage = static_cast<RotationStage>(stage);
+  return record;
+}
+
+std::string MakeHostKey(int host) { return kHostPrefix + std::to_string(host); }
 
 class CredentialRotator {
  public:
@@ -61,17 +80,15 @@ class CredentialRotator {
   }
 
   std::vector<std::string> Rotate() {
+    DeleteScratchDirectory();
     DropObsoleteAlternate();
     RequireNoOutdatedLinks();
-    for (RotationStage stage = FindStage();; stage = EnterNextStage(stage)) {
-      if (stage == RotationStage::kNotBegun) continue;
-      RestartOutdatedMembers(stage);
-      PublishStage(stage);
-      options_.report_progress(fmt::format("this host {}", Describe(stage)));
-      const bool has_cluster_finished = WaitForBarrier(stage);
+    for (RotationStage stage = FindStage();;) {
+      const bool has_cluster_finished = CompleteStage(stage);
       if (stage == RotationStage::kFinished) break;
       // This process may have been paused, or cut off, while the others finished.
       if (has_cluster_finished) RequireNoOutdatedLinks();
+      stage = EnterNextStage(stage, has_cluster_finished);
     }
     // Only now may the members' certificates be able to have DNS names.
     if (!deployment_.GetLocalEtcdMembers().empty()) AnnounceHostToQuorum(state_directory_, config_);
@@ -87,6 +104,33 @@ class CredentialRotator {
  private:
   static const char* Describe(RotationStage stage) {
     return kStageDescriptions.at(static_cast<std::size_t>(stage));
+  }
+
+  // Returns whether the barrier of the last stage was found.
+  bool CompleteStage(RotationStage stage) {
+    if (stage != RotationStage::kNotBegun) RestartOutdatedMembers(stage);
+    // Until it has finished, a late host keeps its record for ListPossiblyLinkedHosts.
+    const bool is_late = stage != RotationStage::kFinished && HasClusterFinished();
+    if (!is_late) PublishStage(stage);
+    // Unless this read finds the last barrier, RequireNoPartialRotations on the other hosts finds
+    // the record.
+    if (stage == RotationStage::kNotBegun) return is_late || HasClusterFinished();
+    options_.report_progress(fmt::format("this host {}", Describe(stage)));
+    if (is_late) return true;
+    // In a rotation back, the hosts begin at different stages, and some need an earlier barrier.
+    for (const auto earlier_stage : {RotationStage::kAccepting, RotationStage::kPresenting}) {
+      if (earlier_stage < stage) WaitForBarrier(earlier_stage);
+    }
+    return WaitForBarrier(stage);
+  }
+
+  bool HasClusterFinished() {
+    std::string barrier;
+    Retry([&] {
+      barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey].value;
+      return "";
+    });
+    return HasReached(barrier, RotationStage::kFinished);
   }
 
   // Abandons this host's unfinished rotation if the cluster has passed a barrier of the one to
@@ -121,21 +165,44 @@ class CredentialRotator {
         std::ranges::none_of(ListLocalMachines(state_directory_), is_running)) {
       return;
     }
+    if (!HasClusterFinished() && (!presents_target_ || IsAcceptedByEtcd())) return;
     std::vector<std::string> names;
     Retry([&] {
-      const bool is_finished = HasReached(GetGateway().ReadKeys(kBarrierKey)[kBarrierKey].value,
-                                          RotationStage::kFinished);
-      if (is_finished || (presents_target_ && !IsAcceptedByEtcd())) {
-        std::set<int> hosts = ListAllHosts();
-        hosts.erase(deployment_.local_host_index);
-        names = ListLaggingHosts(hosts, RotationStage::kAccepting);
-      }
+      names = ListLaggingHosts(ListPossiblyLinkedHosts(), RotationStage::kAccepting);
       return "";
     });
     Require<Error>(names.empty(),
                    "this host has missed a rotation, and may have links to hosts with the old "
                    "credentials, such as {}; run `hulmesh down`, this command and `hulmesh up`",
                    fmt::join(std::span(names).first(std::min(names.size(), kMaxNameCount)), ", "));
+  }
+
+  // Returns the other hosts that may share credentials other than `target_` with this one. If this
+  // host abandons a rotation that began at `target_`, they are those that took part in it.
+  std::set<int> ListPossiblyLinkedHosts() {
+    std::set<int> hosts = ListAllHosts();
+    hosts.erase(deployment_.local_host_index);
+    if (FindStage() != RotationStage::kPresenting) return hosts;
+    const std::string alternate = LoadLinkKey(alternate_directory_).GetFingerprint();
+    auto records = GetGateway().ReadKeys(kHostPrefix);
+    const std::string& own_record = records[MakeHostKey(deployment_.local_host_index)].value;
+    if (own_record.starts_with(alternate) || HasReached(own_record, RotationStage::kFinished)) {
+      std::erase_if(hosts, [&](int host) {
+        const RotationRecord record = ParseRecord(records[MakeHostKey(host)].value);
+        return (record.target_fingerprint != alternate &&
+                record.previous_fingerprint != alternate) ||
+               IsPartialRotation(record);  // RequireNoPartialRotations reports it.
+      });
+    }
+    return hosts;
+  }
+
+  // Returns whether the host of `record` may accept both `target_` and other credentials.
+  [[nodiscard]] bool IsPartialRotation(const RotationRecord& record) const {
+    if (record.target_fingerprint.empty() || record.stage == RotationStage::kFinished) return false;
+    const std::string fingerprint = target_.GetFingerprint();
+    return record.target_fingerprint == fingerprint || record.previous_fingerprint == fingerprint ||
+           record.previous_fingerprint.empty();
   }
 
   // False for the installed credentials of a host that has missed an earlier rotation.
@@ -148,6 +215,19 @@ class CredentialRotator {
     } catch (const IoError&) {
       return false;
     }
+  }
+
+  void ExchangeInstalledCredentials(const fs::path& directory) {
+    if (const fs::path token = own_directory_ / kDashboardTokenFileName; fs::exists(token)) {
+      WritePrivateFile(directory / kDashboardTokenFileName, ReadWholeFile(token));
+    }
+    ExchangeDirectories(own_directory_, directory);
+  }
+
+  // A crash after the last rename of a rotation leaves the old credentials there.
+  void DeleteScratchDirectory() {
+    const FileDescriptor lock = LockWhenFree();
+    fs::remove_all(GetRotationScratchDirectory(state_directory_));
   }
 
   void DeleteAlternate() {
@@ -173,20 +253,24 @@ class CredentialRotator {
     return RotationStage::kAccepting;
   }
 
-  // Each change is one rename, so a crash leaves the host in one stage or the next.
-  RotationStage EnterNextStage(RotationStage stage) {
+  // Each change is one rename, so a crash leaves the host in one stage or the next. If the cluster
+  // has finished, a host that has not begun enters the last stage, since no `rotate` would report
+  // its interruption.
+  RotationStage EnterNextStage(RotationStage stage, bool has_cluster_finished) {
     const FileDescriptor lock = LockWhenFree();
     Require<Error>(FindStage() == stage, "another `hulmesh rotate` runs on this host");
     const fs::path scratch_directory = GetRotationScratchDirectory(state_directory_);
     fs::remove_all(scratch_directory);
     if (stage == RotationStage::kNotBegun) {
       CopyCredentials(options_.credentials_directory, scratch_directory);
-      fs::rename(scratch_directory, alternate_directory_);
-    } else if (stage == RotationStage::kAccepting) {
-      if (const fs::path token = own_directory_ / kDashboardTokenFileName; fs::exists(token)) {
-        WritePrivateFile(alternate_directory_ / kDashboardTokenFileName, ReadWholeFile(token));
+      if (has_cluster_finished) {
+        ExchangeInstalledCredentials(scratch_directory);
+        fs::remove_all(scratch_directory);
+      } else {
+        fs::rename(scratch_directory, alternate_directory_);
       }
-      ExchangeDirectories(own_directory_, alternate_directory_);
+    } else if (stage == RotationStage::kAccepting) {
+      ExchangeInstalledCredentials(alternate_directory_);
     } else {
       DeleteAlternate();
     }
@@ -222,9 +306,12 @@ class CredentialRotator {
   }
 
   void PublishStage(RotationStage stage) {
+    std::string record = FormatRecord(stage);
+    for (const LinkKey& key : LoadAcceptedLinkKeys(own_directory_)) {
+      if (key != target_) record += " " + key.GetFingerprint();
+    }
     Retry([&] {
-      GetGateway().WriteKeys(
-          {{kHostPrefix + std::to_string(deployment_.local_host_index), FormatRecord(stage)}});
+      GetGateway().WriteKeys({{MakeHostKey(deployment_.local_host_index), record}});
       return "";
     });
   }
@@ -255,22 +342,30 @@ class CredentialRotator {
   }
 
   // A host with both credentials can rejoin, and then links hosts with only the old ones. One that
-  // is rotating late gets kLateRotationTimeout to finish.
+  // is rotating late gets kLateRotationTimeout to finish. A live one that has yet to
+  // abandon another rotation gets the whole timeout, since the barrier may predate that rotation.
   void RequireNoPartialRotations() {
     const Time deadline = std::min(deadline_, ReadClock() + kLateRotationTimeout);
     std::vector<std::string> names;
     Retry([&] {
       names.clear();
       auto records = GetGateway().ReadKeys(kHostPrefix);
+      std::set<int> abandoning_hosts;
       for (const int host : ListAllHosts()) {
-        const std::string& record = records[kHostPrefix + std::to_string(host)].value;
-        if (HasReached(record, RotationStage::kAccepting) &&
-            !HasReached(record, RotationStage::kFinished) &&
+        const RotationRecord record = ParseRecord(records[MakeHostKey(host)].value);
+        if (IsPartialRotation(record) &&
             std::ranges::count(options_.ignored_hosts, deployment_.GetHostName(host)) == 0) {
           names.push_back(deployment_.GetHostName(host));
+          if (record.target_fingerprint != target_.GetFingerprint()) abandoning_hosts.insert(host);
         }
       }
-      return names.empty() || ReadClock() >= deadline ? "" : "another host has not finished";
+      const bool has_live_host =
+          !abandoning_hosts.empty() && std::ranges::any_of(ListRequiredHosts(), [&](int host) {
+            return abandoning_hosts.contains(host);
+          });
+      return names.empty() || ReadClock() >= (has_live_host ? deadline_ : deadline)
+                 ? ""
+                 : "another host has not finished";
     });
     Require<Error>(names.empty(),
                    "this host has finished, but hosts {} still accept the old credentials beside "
@@ -304,7 +399,7 @@ class CredentialRotator {
     auto records = GetGateway().ReadKeys(kHostPrefix);
     std::vector<std::string> names;
     for (const int host : hosts) {
-      if (HasReached(records[kHostPrefix + std::to_string(host)].value, stage)) continue;
+      if (HasReached(records[MakeHostKey(host)].value, stage)) continue;
       names.push_back(deployment_.GetHostName(host));
     }
     return names;
