@@ -1,5 +1,6 @@
 """Hosts follow their names. So does a member's peer URL, once its certificate has that name."""
 
+import contextlib
 import re
 import socket
 import ssl
@@ -130,8 +131,8 @@ def assign_address(hosts, name, number):
     path.write_text(re.sub(rf"\d+ {name}\.", f"{number} {name}.", path.read_text()))
 
 
-def restore_first_address(hosts, name):
-    """Moves the host and moves it back. Returns a listener on its port at the second address."""
+def move_host_and_return(hosts, name):
+    """Moves the host to a second address, stops all hosts, and restores its first address."""
     index = "abc".index(name)
     hosts.run(name, "down")
     assign_address(hosts, name, 20)
@@ -139,9 +140,18 @@ def restore_first_address(hosts, name):
     wait_until(lambda: has_saved_records(hosts, name))
     hosts.stop_all()
     assign_address(hosts, name, index + 1)
-    listener = socket.create_server((f"{hosts.network}.20", 12006 + 2 * index))
-    run_in_parallel(lambda each: hosts.run(each, "up", "--no-wait"), "abc")
-    return listener
+
+
+@contextlib.contextmanager
+def restore_first_address(hosts, name, mocks_paused_node=True):
+    """Moves the host and moves it back, while its port at the second address has a listener."""
+    move_host_and_return(hosts, name)
+    address = f"{hosts.network}.20", 12006 + 2 * "abc".index(name)
+    with socket.create_server(address), socket.socket(type=socket.SOCK_DGRAM) as heartbeat_socket:
+        if mocks_paused_node:
+            heartbeat_socket.bind(address)
+        run_in_parallel(lambda each: hosts.run(each, "up", "--no-wait"), "abc")
+        yield
 
 
 @pytest.mark.parametrize("name", "ab")  # Host a has the first candidate for the root.
@@ -173,10 +183,22 @@ def test_larger_side_serves_when_only_a_fenced_host_links_it_to_the_root(
     hosts.assert_stored(step, batches)
 
 
-@pytest.mark.xfail(reason="OP114: any listener counts as the host's predecessor", strict=True)
 def test_host_regains_its_address_beside_an_unrelated_listener(named_hosts):
-    with restore_first_address(named_hosts, "b"):
-        named_hosts.run("b", "up", "--timeout=10")
+    with restore_first_address(named_hosts, "b", mocks_paused_node=False):
+        named_hosts.run("b", "up", "--timeout=60")
+        named_hosts.run_step("b")
+
+
+def test_etcd_host_regains_its_address_beside_another_cluster(named_hosts, tmp_path):
+    hosts = named_hosts
+    move_host_and_return(hosts, "c")
+    (tmp_path / "other_hosts").write_text(f"other {hosts.network}.20\n")
+    hosts.run("other", "up", *hosts.flags, "--host=other", "--host-file", tmp_path / "other_hosts")
+    try:
+        run_in_parallel(lambda name: hosts.run(name, "up", "--timeout=60"), "abc")
+        hosts.run_step("c")
+    finally:
+        hosts.run("other", "down", "--remove")
 
 
 def test_host_with_a_full_disk_follows_the_name_of_the_etcd_host(named_hosts):

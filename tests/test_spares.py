@@ -116,6 +116,20 @@ def test_preparation_recreates_the_directory_of_a_member(create_hosts, tmp_path)
     assert list((tmp_path / "a/etcd/1").iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    ("name", "target"), [("b", "--machine=1"), ("c", "--etcd-member=1"), ("c", None)]
+)
+def test_spare_is_refused_while_a_paused_node_or_a_member_remains(create_hosts, name, target):
+    hosts = create_hosts("--replicas=3", a="z=0 etcd", b="z=1", c="etcd", d="z=2 etcd")
+    hosts.start_all()
+    if target:
+        hosts.run(name, "fault", "pause", target)
+    hosts.run_step()  # etcd has a leader.
+    hosts.change_address(name)
+    process = hosts.start(name, "--timeout=5", directory_name="spare", check=False)
+    assert process.returncode == 1 and f"host {name} still runs" in process.stderr
+
+
 def test_spare_is_refused_while_its_wired_predecessor_runs(create_hosts, tmp_path):
     hosts = create_hosts(a="z=0 etcd", b="z=1")
     hosts.flags = ("--topology=mesh:1x1x2", "--experts=8", "--hidden=32")

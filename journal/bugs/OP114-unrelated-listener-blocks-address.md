@@ -10,16 +10,22 @@ A host's DNS name returned to an earlier address, and another cluster with the s
 
 ## Cause
 
-`RequireStoppedPredecessor` takes any listener for the host's predecessor, so the host does not publish its address. Since OP110, a host at a fenced address cannot be a member.
+`RequireStoppedPredecessor` took any listener for the host's predecessor, so the host did not publish its address. Since OP110, a host at a fenced address cannot be a member.
 
 ## Fix
 
-Open. The other hosts serve (OP113). The probe must authenticate the listener, which has not been tried. Skipping it for a directory that has the record's generation was rejected: a copy of that directory could displace the running host.
+An open port does not count if it proves to be unrelated. On a node's port, the reply to a link greeting must name the cluster's credentials; without a reply, the heartbeats' UDP port must be open too. On an etcd member's port, the TLS handshake must not fail.
+
+Three listeners still count, since they look like a predecessor: a cluster with the same credentials, one that never answers on an etcd member's port, and one that never answers on a node's port if it has the UDP port or the cluster has a wiring file.
+
+## Failed attempts
+
+Skipping the probe for a directory that has the record's generation was rejected: a copy of that directory could displace the running host. So was requiring a reply, which a paused predecessor does not give.
 
 ## Cost
 
-None.
+Up to 2 s for each silent listener. A predecessor that has missed a rotation no longer keeps a spare out.
 
 ## Test
 
-`test_host_regains_its_address_beside_an_unrelated_listener` in `tests/test_dns_names.py`, an expected failure.
+The two tests `..._regains_its_address_beside_...` in `tests/test_dns_names.py`, and `test_spare_is_refused_while_a_paused_node_or_a_member_remains` in `tests/test_spares.py`.

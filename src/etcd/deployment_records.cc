@@ -8,7 +8,7 @@
 #include "commit/fence_keys.h"
 #include "etcd/etcd_log_header.h"
 #include "etcd/etcd_membership.h"
-#include "etcd/port_probe.h"
+#include "etcd/predecessor_probe.h"
 #include "etcd/settings_record.h"
 #include "etcd/value_checksum.h"
 #include "io/clock.h"
@@ -136,17 +136,8 @@ void ApplyRecords(DeploymentRecords& records, Deployment& deployment) {
 }
 
 void RequireStoppedPredecessor(const ClusterConfig& config, const Deployment& deployment,
-                               const std::string& ip) {
-  Deployment predecessor = deployment;
-  predecessor.host_ips[deployment.local_host_index] = ip;
-  std::vector<TcpAddress> addresses;
-  for (const MachineId machine : deployment.GetLocalMachines(config)) {
-    addresses.push_back(predecessor.GetNodeAddress(config, machine));
-  }
-  for (const int member : deployment.GetLocalEtcdMembers()) {
-    addresses.push_back(predecessor.GetEtcdPeerAddress(member));
-  }
-  Require(!IsAnyPortOpen(addresses),
+                               const EtcdGateway& gateway, const std::string& ip) {
+  Require(!IsPredecessorRunning(config, deployment, gateway.GetCredentialsDirectory(), ip),
           "host {} still runs at {}; drain and stop it before {} takes over",
           deployment.GetHostName(deployment.local_host_index), ip, deployment.GetLocalIp());
 }
@@ -240,7 +231,7 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
       deployment.successor_ip = record.ip;
       return true;
     }
-    RequireStoppedPredecessor(config, deployment, record.ip);
+    RequireStoppedPredecessor(config, deployment, gateway, record.ip);
     ReadClusterSettings(config, deployment, gateway);
   } else if (is_current && record.dns_name == deployment.GetDnsName(host)) {
     generation = record.generation;
@@ -267,7 +258,7 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
   ApplyRecords(records, deployment);
   const HostRecord record = records.GetHostRecord(deployment.local_host_index);
   if (record.generation == 0 || record.ip == deployment.GetLocalIp()) return cluster_config;
-  RequireStoppedPredecessor(config, deployment, record.ip);
+  RequireStoppedPredecessor(config, deployment, gateway, record.ip);
   const std::vector<std::string> keys = ListChangedSettings(config, cluster_config);
   Require(keys.empty(),
           "the cluster was started with other cluster flags, which differ in {}; give a spare "

@@ -45,6 +45,9 @@ class EtcdGateway {
                  const std::vector<std::string>& deleted_keys = {});
   // Returns etcd's id, in decimal, of the cluster that answered the latest ReadKeys.
   [[nodiscard]] const std::string& GetClusterId() const { return cluster_id_; }
+  [[nodiscard]] const std::filesystem::path& GetCredentialsDirectory() const {
+    return credentials_directory_;
+  }
 
  private:
   void SelectNextAddress();

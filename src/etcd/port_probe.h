@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "io/tcp_socket.h"
 
@@ -9,5 +10,8 @@ namespace hulmesh {
 // Returns whether one of `addresses` accepts a connection within 1 s. The kernel also accepts one
 // for a process that is paused, or that has no quorum and therefore answers no request.
 [[nodiscard]] bool IsAnyPortOpen(std::span<const TcpAddress> addresses);
+// Returns up to `max_count` such addresses.
+[[nodiscard]] std::vector<TcpAddress> ListOpenPorts(std::span<const TcpAddress> addresses,
+                                                    std::size_t max_count = SIZE_MAX);
 
 }  // namespace hulmesh

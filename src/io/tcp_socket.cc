@@ -117,12 +117,20 @@ FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
   return result;
 }
 
+FileDescriptor ConnectUdpSocket(const TcpAddress& address) {
+  FileDescriptor socket = CreateUdpSocket();
+  const sockaddr_in native = MakeSocketAddress(address);
+  if (connect(socket.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)) != 0)
+    return {};
+  return socket;
+}
+
 std::string FindSourceIp(const std::string& ip) {
-  const FileDescriptor socket = CreateUdpSocket();
-  sockaddr_in native = MakeSocketAddress({ip, /*port=*/1});
+  const FileDescriptor socket = ConnectUdpSocket({ip, /*port=*/1});
+  if (!socket.IsOpen()) return "";
+  sockaddr_in native{};
   auto* address = reinterpret_cast<sockaddr*>(&native);
   socklen_t size = sizeof(native);
-  if (connect(socket.Get(), address, size) != 0) return "";
   CheckSystemCall(getsockname(socket.Get(), address, &size), "read the source address for {}", ip);
   return FormatIp(address);
 }

@@ -44,6 +44,9 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address,
                                            AddressCheck check = AddressCheck::kRequired);
 
+// Returns a closed descriptor if there is no route to `address`. Sends no packet.
+[[nodiscard]] FileDescriptor ConnectUdpSocket(const TcpAddress& address);
+
 // Returns the source address of an unbound connection to `ip`, or an empty string without a route.
 // Sends no packet.
 [[nodiscard]] std::string FindSourceIp(const std::string& ip);

@@ -2,10 +2,14 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+#include <limits>
+
 namespace hulmesh {
 namespace {
 
 constexpr std::uint64_t kMagic = 0x004853454D4C5548;  // "HULMESH".
+constexpr LinkId kProbeLink = std::numeric_limits<LinkId>::max();
 
 // Every protocol version must keep this layout, so that a mismatch can be reported.
 struct Greeting {
@@ -49,16 +53,15 @@ std::uint32_t LinkHandshake::GetSession() const {
   return LoadUnaligned<std::uint32_t>(ComputeDigest(Purpose::kSession).data()) | 1U;
 }
 
-LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose, const LinkKey& key) const {
-  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose, key.authority)
-                                                       : Encode(purpose, transcript_);
+LinkHandshake::Digest LinkHandshake::ComputeDigest(ByteView message, const LinkKey& key) {
   Digest digest{};
   crypto_auth(digest.data(), message.data(), message.size(), key.secret.data());
   return digest;
 }
 
-std::uint64_t LinkHandshake::ComputeClusterId(const LinkKey& key) const {
-  return LoadUnaligned<std::uint64_t>(ComputeDigest(Purpose::kClusterId, key).data());
+std::uint64_t LinkHandshake::ComputeClusterId(const LinkKey& key) {
+  return LoadUnaligned<std::uint64_t>(
+      ComputeDigest(Encode(Purpose::kClusterId, key.authority), key).data());
 }
 
 void LinkHandshake::SendGreeting() {
@@ -89,6 +92,8 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
     }
     SendGreeting();
   }
+  Require<Error>(greeting.link != kProbeLink,
+                 "the peer only checks whether its predecessor runs at this address");
   Require<Error>(greeting.protocol_version == identity_->protocol_version,
                  "the peer has protocol version {}, and this node has version {}",
                  greeting.protocol_version, identity_->protocol_version);
@@ -116,6 +121,19 @@ void LinkHandshake::HandleProof(ByteView bytes) {
                  "the peer does not hold the cluster's secret");
   if (is_dialer_) SendProof();
   stage_ = Stage::kComplete;
+}
+
+Bytes MakeProbeGreeting(const LinkKey& key) {
+  return Encode(Greeting{.protocol_version = kLinkProtocolVersion,
+                         .link = kProbeLink,
+                         .cluster_id = LinkHandshake::ComputeClusterId(key)});
+}
+
+bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys) {
+  const auto greeting = Decode<Greeting>(reply);
+  return greeting.link != kProbeLink && std::ranges::any_of(keys, [&](const LinkKey& key) {
+           return greeting.cluster_id == LinkHandshake::ComputeClusterId(key);
+         });
 }
 
 }  // namespace hulmesh

@@ -41,6 +41,8 @@ class LinkHandshake {
   [[nodiscard]] std::optional<Port> GetPort() const { return port_; }
   // Nonzero and equal at both ends. Requires IsComplete.
   [[nodiscard]] std::uint32_t GetSession() const;
+  // Returns the value by which a greeting names `key`.
+  [[nodiscard]] static std::uint64_t ComputeClusterId(const LinkKey& key);
 
  private:
   enum class Stage : std::uint8_t { kGreeting, kProof, kComplete };
@@ -48,10 +50,9 @@ class LinkHandshake {
   using Digest = std::array<std::uint8_t, 32>;
 
   [[nodiscard]] Digest ComputeDigest(Purpose purpose) const {
-    return ComputeDigest(purpose, identity_->keys[key_index_]);
+    return ComputeDigest(Encode(purpose, transcript_), identity_->keys[key_index_]);
   }
-  [[nodiscard]] Digest ComputeDigest(Purpose purpose, const LinkKey& key) const;
-  [[nodiscard]] std::uint64_t ComputeClusterId(const LinkKey& key) const;
+  [[nodiscard]] static Digest ComputeDigest(ByteView message, const LinkKey& key);
   void SendGreeting();
   void SendProof();
   void HandleGreeting(ByteView bytes);
@@ -67,6 +68,11 @@ class LinkHandshake {
   Bytes transcript_;  // The dialer's greeting, then the acceptor's.
   Bytes output_;
 };
+
+// Returns a greeting for no link. A node answers it with its own, and closes the connection.
+[[nodiscard]] Bytes MakeProbeGreeting(const LinkKey& key);
+// Returns whether `reply`, which has the size of the probe, is from a node with one of `keys`.
+[[nodiscard]] bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys);
 
 // Of the two ends of a link, exactly one dials.
 [[nodiscard]] inline bool IsDialedLink(const Topology& topology, LinkId link) {
