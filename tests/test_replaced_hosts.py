@@ -113,13 +113,7 @@ def recovered_hosts(create_hosts):
     return hosts, result
 
 
-@pytest.mark.parametrize(
-    "last_octet",
-    [
-        pytest.param(4, marks=pytest.mark.xfail(reason="OP119: generation 1 is kept", strict=True)),
-        24,
-    ],
-)
+@pytest.mark.parametrize("last_octet", [4, 24])
 def test_spare_joins_after_a_recovery_that_loses_a_replacement(recovered_hosts, last_octet):
     hosts, result = recovered_hosts
     hosts.addresses["d"] = f"{hosts.network}.{last_octet}"

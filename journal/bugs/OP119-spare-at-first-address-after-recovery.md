@@ -10,18 +10,20 @@ A spare replaced a host, and etcd was recovered from a member that had missed th
 
 ## Cause
 
-The recovered etcd has the first address with generation 1, so `PublishAddress` adopts that record and writes none. The other hosts have saved the earlier spare's address with a later generation, so `ApplyRecords` ignores the record.
+The recovered etcd had the first address with generation 1, so `PublishAddress` adopted that record and wrote none. The other hosts had saved the earlier spare's address with a later generation, so `ApplyRecords` ignored the record.
 
 ## Fix
 
-Open; no fix was built. Two were rejected in review. If each new directory wrote a record, the first start of 1,000 hosts would overload etcd (`journal/many-hosts.md`). If hosts restored each other's lost records, a host that starts late could fence one that serves.
+`recover` leaves a key in etcd. While it exists, a new directory writes a record with a new generation even if the address is unchanged. A recovery by version 0.3.0 left no such key.
 
-A spare at another address writes a record and joins. After that, a new directory at the first address joins too.
+## Failed attempts
+
+Two fixes were rejected in review. If each new directory wrote a record, the first start of 1,000 hosts would overload etcd (`journal/many-hosts.md`). If hosts restored each other's lost records, a host that starts late could fence one that serves.
 
 ## Cost
 
-None.
+One read of etcd for each new directory.
 
 ## Test
 
-`test_spare_joins_after_a_recovery_that_loses_a_replacement` in `tests/test_replaced_hosts.py`. Its case with the first address is an expected failure.
+`test_spare_joins_after_a_recovery_that_loses_a_replacement` in `tests/test_replaced_hosts.py`.

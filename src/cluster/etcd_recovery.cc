@@ -13,6 +13,7 @@
 #include "commit/history_reader.h"
 #include "commit/log_recovery.h"
 #include "etcd/blocking_store.h"
+#include "etcd/deployment_records.h"
 #include "etcd/port_probe.h"
 #include "etcd/settings_record.h"
 #include "io/clock.h"
@@ -72,7 +73,8 @@ EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingStore& store)
   const LogRecovery recovery = PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
                                                ReadWallClock() / std::chrono::milliseconds(1));
   for (const StoreRequest& request : recovery.requests) store.RunRequest(request);
-  store.RunRequest({.puts = {{kRecoveredSettingsKey, Encode(true)}}});
+  store.RunRequest(
+      {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}}});
   const HistoryReader check(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
                  "etcd has not stored the recovered log; nothing was changed");

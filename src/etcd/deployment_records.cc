@@ -85,14 +85,16 @@ class DeploymentRecords {
                               {{key, entries_[key].revision}});
   }
   // Replaces the record of `host`, and fences its previous address in the same transaction.
-  void ReplaceHostRecord(int host, const HostRecord& record) {
+  // Returns false if the record has changed since the read.
+  bool ReplaceHostRecord(int host, const HostRecord& record) {
     const std::string key = MakeHostKey(host);
     std::map<std::string, std::string> values{{key, EncodeJsonRecord(key, record)},
                                               {kVersionKey, ""}};
     if (const std::string ip = GetHostRecord(host).ip; !ip.empty() && ip != record.ip) {
       values[MakeFenceKey(host, ip)] = "";
     }
-    gateway_.WriteKeys(values, {{key, entries_[key].revision}}, {MakeFenceKey(host, record.ip)});
+    return gateway_.WriteKeys(values, {{key, entries_[key].revision}},
+                              {MakeFenceKey(host, record.ip)});
   }
   [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
     return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
@@ -212,7 +214,7 @@ void AdoptEtcdCluster(const StateDirectory& state_directory, const ClusterConfig
 bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, DeploymentRecords& records,
                     bool has_member_data, Deployment& deployment) {
   const int host = deployment.local_host_index;
-  const HostRecord record = records.GetHostRecord(host);
+  HostRecord record = records.GetHostRecord(host);
   std::uint64_t& generation = deployment.host_generations[host];
   const bool is_current = record.generation != 0 && record.generation >= generation;
   if (is_current && record.ip != deployment.GetLocalIp()) {
@@ -234,6 +236,12 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
     RequireStoppedPredecessor(config, deployment, gateway, record.ip);
     ReadClusterSettings(config, deployment, gateway);
   } else if (is_current && record.dns_name == deployment.GetDnsName(host)) {
+    // The others may have applied a lost record, whose generation a new directory does not know.
+    if (generation == 0 && deployment.has_unpublished_address &&
+        !gateway.ReadKeys(kRecoveredDeploymentKey).empty()) {
+      record.generation = MakeNextGeneration(record.generation);
+      if (!records.ReplaceHostRecord(host, record)) return false;
+    }
     generation = record.generation;
     deployment.has_unpublished_address = false;
     return true;

@@ -11,6 +11,9 @@
 // nor a recovery of etcd reverts a change. The functions throw IoError if etcd does not answer.
 namespace hulmesh {
 
+// Exists from the first recovery of etcd, which may lose records that hosts have applied.
+inline constexpr const char* kRecoveredDeploymentKey = "recovered_deployment";
+
 // Returns a value that changes with each write of a record.
 [[nodiscard]] std::string ReadDeploymentVersion(EtcdGateway& gateway);
 
