@@ -15,12 +15,15 @@ for number in 1 2 101 102 103; do ip address add 10.67.0.$number/24 dev lo; done
 MANY_ADDRESSES_SCRIPT = """
 for subnet in $(seq 48); do seq -f "address add 10.96.$subnet.%g/32 dev lo" 250; done | ip -batch -
 """
-SOURCE_CHANGE_SCRIPT = """
-"$@" --state-dir=a --host=a --no-wait
-until [ -e a/etcd/0/identity.pem ]; do sleep 0.1; done
+ROUTE_CHANGE_SCRIPT = """
 for number in 101 102 103; do
     ip route replace local 10.67.0.$number dev lo src 10.67.0.2 table local
 done
+"""
+SOURCE_CHANGE_SCRIPT = f"""
+"$@" --state-dir=a --host=a --no-wait
+until [ -e a/etcd/0/identity.pem ]; do sleep 0.1; done
+{ROUTE_CHANGE_SCRIPT}
 "$@" --state-dir=b --host=b --no-wait
 timeout 20 sh -c 'until grep -q "epoch 1:" */cluster.log; do sleep 0.1; done'
 """
@@ -29,6 +32,13 @@ for name in a b c; do "$@" --state-dir=$name --host=$name --no-wait; done
 for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
 "$1" status --json --state-dir=a >status.json
 """
+# The quorum then needs new connections of member 0, which keeps running.
+RUNNING_SOURCE_CHANGE_SCRIPT = f"""
+{START_SCRIPT}
+{ROUTE_CHANGE_SCRIPT}
+for name in b c; do "$1" down --state-dir=$name; done
+"$@" --state-dir=b --host=b --timeout=60
+"""
 
 
 @pytest.mark.parametrize(
@@ -36,13 +46,8 @@ for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
     [
         pytest.param("", id="plain"),
         pytest.param(MANY_ADDRESSES_SCRIPT, id="many_addresses"),
-        pytest.param(
-            SOURCE_CHANGE_SCRIPT,
-            id="source_change",
-            marks=pytest.mark.xfail(
-                reason="OP116: the certificate has the previous source", strict=True
-            ),
-        ),
+        pytest.param(SOURCE_CHANGE_SCRIPT, id="source_change"),
+        pytest.param(RUNNING_SOURCE_CHANGE_SCRIPT, id="running_source_change"),
     ],
 )
 def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp_path, script):

@@ -14,7 +14,7 @@ etcd checks a peer's source address against its certificate. That had only the h
 
 ## Fix
 
-A member's certificate also has the source address towards each host, as of the member's start (see OP115 and OP116). This needs the authority's key, which `hulmesh rotate` adds to credentials of version 0.1.0.
+A member's certificate also has the source address towards each host (see OP115 and OP116). This needs the authority's key, which `hulmesh rotate` adds to credentials of version 0.1.0.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Besides the host's own address, the certificate has only the source address towa
 
 ## Cost
 
-A source address that comes into use later is missing (OP116).
+A source address that comes into use later needs a new certificate (OP116).
 
 ## Test
 

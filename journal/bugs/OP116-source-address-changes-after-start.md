@@ -10,16 +10,20 @@ A route's source address changed after a member had started. The member did not 
 
 ## Cause
 
-etcd checks a peer's source address against its certificate, which has the source addresses as of the member's start.
+etcd checks a peer's source address against its certificate, which had the source addresses as of the member's start.
 
 ## Fix
 
-Open. `hulmesh down` and `hulmesh up` on the member's host issue a new certificate. Certifying all local addresses was tried and caused OP115. Renewing the certificate when a route changes has not been tried.
+Each second, a member's child process compares the routes' source addresses with the certificate, and reissues it if one is missing. So does a member that waits for its first start. etcd loads the file at each handshake.
+
+## Failed attempts
+
+Certifying all local addresses caused OP115. etcd's flag that skips the check was not used, since it is experimental.
 
 ## Cost
 
-None.
+One UDP socket for each host in each second, on the hosts of etcd. It sends no packet.
 
 ## Test
 
-The case `source_change` in `tests/test_secondary_addresses.py`, an expected failure.
+The cases `source_change` and `running_source_change` in `tests/test_secondary_addresses.py`.

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "cluster/etcd_pairing.h"
 #include "cluster/host_addresses.h"
+#include "cluster/identity_renewal.h"
 #include "cluster/process.h"
 #include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
@@ -276,9 +277,10 @@ void WaitUntilDataIsDeleted(const StateDirectory& state_directory, int member) {
   }
 }
 
-// A child of the member ends it if its data is deleted. On a host without nodes, it also follows
-// the changes of hosts in their place.
-void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
+// A child of the member renews its certificate, and ends it if its data is deleted. On a host
+// without nodes, it also follows the changes of hosts in their place.
+void ForkDeploymentWatcher(const StateDirectory& state_directory, int member,
+                           const std::vector<std::string>& certified_ips) {
   const Deployment deployment = LoadDeployment(state_directory);
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const pid_t parent = getpid();
@@ -287,6 +289,7 @@ void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
   std::optional<DeploymentWatcher> watcher;
   if (deployment.GetLocalMachines(config).empty())
     watcher.emplace(state_directory, config, deployment, kMaxMachineCount + member);
+  const std::jthread renewal = StartIdentityRenewal(state_directory, member, certified_ips);
   WaitUntilDataIsDeleted(state_directory, member);
   const std::string message = fmt::format(
       "etcd member {} stops, because its log or database was deleted; delete the rest of {} and "
@@ -387,13 +390,16 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
 }
 
 // The authorities come first: if a rotation changes the credentials in between, they are outdated.
-void WriteMemberCredentials(const StateDirectory& state_directory, int member) {
+// Returns the addresses in the certificate.
+std::vector<std::string> WriteMemberCredentials(const StateDirectory& state_directory, int member) {
   WritePrivateFile(state_directory.GetEtcdDirectory(member) / kAuthoritiesFileName,
                    ReadAcceptedAuthorities(state_directory.GetCredentialsDirectory()),
                    Durability::kCached);
+  std::vector<std::string> ips;
   UpdateDeployment(state_directory, [&](const Deployment& latest) {
-    WriteMemberIdentity(state_directory, latest, member);
+    ips = WriteMemberIdentity(state_directory, latest, member);
   });
+  return ips;
 }
 
 [[noreturn]] void ExecuteEtcd(const StateDirectory& state_directory, int member,
@@ -476,13 +482,14 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   }
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});
-  WriteMemberCredentials(state_directory, member);
+  std::vector<std::string> certified_ips = WriteMemberCredentials(state_directory, member);
   CheckFirstStartAfterRecovery(state_directory, deployment, member);
 
   RevertInterruptedFirstStart(state_directory, member);
 
   FirstStart start;
   if (!HasEtcdData(state_directory, member)) {
+    const std::jthread renewal = StartIdentityRenewal(state_directory, member, certified_ips);
     if (CheckFirstStart(state_directory, member))
       start = WaitForFirstStart(state_directory, member);
     if (start.token.empty() && start.entries.empty()) {
@@ -492,14 +499,14 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
     }
     deployment = LoadDeployment(state_directory);
     RequireLocalMember(deployment, member);
-    WriteMemberCredentials(state_directory, member);
+    certified_ips = WriteMemberCredentials(state_directory, member);
     if (!start.token.empty()) {
       NewMemberRecord{start.token}.Save(GetEtcdDataPath(state_directory, member) / kTokenFileName);
     }
     fmt::print(stderr, "{} member {} with a new log\n", kEtcdStartPrefix, member);
   }
   SyncDirectoryAndAncestors(GetEtcdWalPath(state_directory, member));
-  ForkDeploymentWatcher(state_directory, member);
+  ForkDeploymentWatcher(state_directory, member, certified_ips);
   ExecuteEtcd(state_directory, member, MakeArguments(state_directory, deployment, member, start));
 }
 

@@ -63,8 +63,7 @@ std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_director
   return state_directory.GetEtcdDirectory(member) / "identity.pem";
 }
 
-void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment& deployment,
-                         int member) {
+std::vector<std::string> ListMemberIps(const Deployment& deployment) {
   // etcd does not bind its connections, and a peer checks their source address against the
   // certificate. A member can move to any host.
   std::vector<std::string> ips{deployment.GetLocalIp()};
@@ -72,10 +71,17 @@ void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment
     const std::string source_ip = FindSourceIp(host_ip);
     if (!source_ip.empty() && std::ranges::count(ips, source_ip) == 0) ips.push_back(source_ip);
   }
+  return ips;
+}
+
+std::vector<std::string> WriteMemberIdentity(const StateDirectory& state_directory,
+                                             const Deployment& deployment, int member) {
+  std::vector<std::string> ips = ListMemberIps(deployment);
   WritePrivateFile(GetMemberIdentityPath(state_directory, member),
                    IssueMemberCertificate(state_directory.GetCredentialsDirectory(), ips,
                                           deployment.GetDnsName(deployment.local_host_index)),
                    Durability::kCached);
+  return ips;
 }
 
 EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deployment& deployment,

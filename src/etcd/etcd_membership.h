@@ -36,9 +36,12 @@ using PeerMemberLists = std::map<int, std::vector<EtcdMemberEntry>>;  // By the 
 // The certificate and key that a member of this host presents.
 [[nodiscard]] std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_directory,
                                                           int member);
-// Issues them for this host's address and DNS name. etcd loads the file at each handshake.
-void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment& deployment,
-                         int member);
+// Returns the addresses that the certificate needs with the current routes.
+[[nodiscard]] std::vector<std::string> ListMemberIps(const Deployment& deployment);
+// Issues it for those addresses, which it returns, and for this host's DNS name. etcd loads the
+// file at each handshake.
+std::vector<std::string> WriteMemberIdentity(const StateDirectory& state_directory,
+                                             const Deployment& deployment, int member);
 // Connects this host's `member`, whose identity must exist, to the peer port of another one.
 [[nodiscard]] EtcdConnection ConnectToPeer(const StateDirectory& state_directory,
                                            const Deployment& deployment, int member, int peer);
