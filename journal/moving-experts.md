@@ -19,3 +19,4 @@ But a third program reads only in B, and its experts would then never move, nor 
 
 **A write during an outage (CN65, PL64).** A's machine dies. In one run A dies with it; in another A lives, and overwrites e. No message of A reaches the others, so they see the same events.
 A repair is needed in the first run, and serves wrong weights in the second. The rebalancer therefore does not repair, and a command does, on the operator's word that A has ended.
+The exception is an A whose caller has never had a parameter: its first access can wait for the cluster.

@@ -1,5 +1,6 @@
 """A repair leaves the experts of a process that may return with a write that no step has used."""
 
+import concurrent.futures
 import contextlib
 import signal
 import subprocess
@@ -10,10 +11,14 @@ import pytest
 
 import hulmesh
 from python_support import wait_for_member_count, wait_until
+from torch_support import run_thread_ranks, torch
 from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_model,
+    generate_tokens,
+    list_expert_parameters,
+    make_prompt,
     parallelize_rank,
     start_model_cluster,
 )
@@ -129,7 +134,6 @@ def test_command_does_not_replace_a_process_that_has_not_reconnected(
         assert_first_logits_match(model, slice(4, 8) if is_resumed else slice(0))
 
 
-@pytest.mark.xfail(strict=True, reason="the process may be alive, with overwritten experts (PL64)")
 def test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine(
     tmp_path, run_hulmesh
 ):
@@ -144,6 +148,98 @@ def test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine(
         owner.kill()
         wait_until(is_repaired)
         assert_first_logits_match(model, slice(0))
+
+
+@pytest.fixture
+def rebalanced_job(tmp_path):
+    """Yields a cluster with a rebalancer, and the models of ranks 0 and 1."""
+    create_model().save_pretrained(tmp_path)
+    models = [create_model(), create_model()]
+    with (
+        start_model_cluster(4, [*range(8), *[-1] * 8], rebalance_slots=8) as cluster,
+        contextlib.ExitStack() as cleanup,
+    ):
+        run_thread_ranks(
+            2, lambda rank, _: parallelize_rank(models[rank], cluster, rank, checkpoint=tmp_path)
+        )
+        for model in models:
+            cleanup.callback(model.expert_parallelism.close, wait=False)
+        yield cluster, models
+
+
+def get_first_expert(model):
+    return next(iter(model.model.layers[0].mlp.experts.local_experts.values()))
+
+
+def negate_in_compiled_function(model):
+    expert = get_first_expert(model)
+    torch.compile(lambda: expert["down_proj"].data.neg_(), backend="eager", fullgraph=True)()
+
+
+ACCESS_FUNCTIONS = {
+    "get_expert_parameters": lambda model: model.expert_parallelism.get_expert_parameters(),
+    "state_dict": lambda model: model.state_dict(),
+    "attribute": lambda model: get_first_expert(model).down_proj,
+    "assignment": lambda model: get_first_expert(model).update({"down_proj": torch.ones(64, 32)}),
+    "compiled": negate_in_compiled_function,
+}
+
+
+@pytest.mark.parametrize("access", ACCESS_FUNCTIONS)
+def test_access_to_a_parameter_prevents_the_replacement(rebalanced_job, run_hulmesh, access):
+    def has_abandoned_repair():
+        with pytest.raises(hulmesh.TokensRefused):
+            compute_logits(models[0])
+        return "rank=1 may return" in run_hulmesh("events", "--state-dir", cluster.state_dir).stdout
+
+    cluster, models = rebalanced_job
+    ACCESS_FUNCTIONS[access](models[1])
+    cluster.inject_fault("kill", machine=1)
+    wait_for_member_count(cluster, 3)
+    wait_until(has_abandoned_repair)
+
+
+@pytest.mark.parametrize("faults", [("kill", "restart"), ("pause", "resume")], ids=lambda f: f[0])
+def test_first_access_during_an_outage_raises_after_the_replacement(rebalanced_job, faults):
+    cluster, models = rebalanced_job
+    cluster.inject_fault(faults[0], machine=1)
+    wait_for_member_count(cluster, 3)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        state = executor.submit(models[1].state_dict)
+        assert_first_logits_match(models[0], slice(0))
+        assert not state.done()
+        cluster.inject_fault(faults[1], machine=1)
+        with pytest.raises(hulmesh.Error, match=r"ranks \[0\] have loaded .* rank=1 was absent"):
+            state.result()
+    wait_until(lambda: not models[1].expert_parallelism._experts.weights)
+    for model in models:
+        for parameter in list_expert_parameters(model):
+            parameter.data.neg_()
+    for model in models:
+        assert_first_logits_match(model, slice(8))
+
+
+def test_first_access_during_an_outage_returns_if_no_expert_has_moved(rebalanced_job):
+    cluster, models = rebalanced_job
+    cluster.inject_fault("kill", machine=1)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        parameters = executor.submit(list_expert_parameters, models[1])
+        wait_for_member_count(cluster, 3)
+        cluster.inject_fault("restart", machine=1)
+        for parameter in parameters.result():
+            parameter.data.neg_()
+    assert_first_logits_match(models[0], slice(4, 8))
+
+
+def test_inference_does_not_prevent_the_replacement(rebalanced_job):
+    cluster, models = rebalanced_job
+    generate_tokens(models[1].eval(), 1)
+    models[1](make_prompt(1))
+    list(models[1].modules())
+    cluster.inject_fault("kill", machine=1)
+    wait_for_member_count(cluster, 3)
+    assert_first_logits_match(models[0], slice(0))
+    assert not models[1].expert_parallelism._guard._is_writable
 
 
 @pytest.mark.parametrize("fault", ["paused_process", "dead_machine"])

@@ -1,4 +1,4 @@
-# PL64: the rebalancer does not replace a parallelized model's process that died with its machine (open)
+# PL64: the rebalancer does not replace a parallelized model's process that died with its machine (partly open)
 
 ## Found by
 
@@ -13,13 +13,19 @@ Version 0.3.0 repaired that in 1 s, and its manual promised that refusals end by
 
 Since PL56, the rebalancer replaces a process only if its machine has recorded its exit. Otherwise the process may be alive, with overwritten experts.
 
-## Why it is open
+## Fix
 
-The repair and the right answer [cannot both be guaranteed](../moving-experts.md#what-no-fix-can-reach), and a refusal is the lesser fault.
+Under the rebalancer, a process declares its experts unaccessed, and is then replaced without its approval while it is detached. Each read or assignment of an expert's parameter goes through one dictionary.
+The first one revokes that declaration, and returns only when the log has recorded this. It then reads the placement, and raises if an expert has a host of which the process did not know at the start of the call.
 
-Exempting a process that has never accessed its parameters was considered, and not built. Its first access can come during the outage.
-That access would have to block or raise, even one that only saves the model, or else PL56's wrong answer would return.
+## What remains
+
+A process whose caller has had a parameter, also through `to()` or `requires_grad_()`, can write it at any time. For it, the repair and the right answer [cannot both be guaranteed](../moving-experts.md#what-no-fix-can-reach), and a refusal is the lesser fault.
+
+## Cost
+
+Under the rebalancer, the first access takes two connections. During an outage of the process's machine, it waits up to `timeout` and can raise, even if it only reads.
 
 ## Test
 
-`test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine` in `tests/test_python_torch_absent_owners.py`, an expected failure.
+`test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine` and the four tests after it in `tests/test_python_torch_absent_owners.py`.

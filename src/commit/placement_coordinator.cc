@@ -209,8 +209,7 @@ std::string PlacementCoordinator::RejectOutdatedReplicas(const MachineSet& prote
   const int machine_count = config_.GetMachineCount();
   for (std::size_t owner = 0; owner < workers.weight_states.size(); ++owner) {
     const bool is_modified = workers.weight_states[owner] == WeightState::kModified;
-    if (!is_modified && (!protected_hosts.Contains(owner) || workers.GetWorker(owner).is_attached ||
-                         HasWorkerLeft(registry_, owner)))
+    if (!is_modified && !(protected_hosts.Contains(owner) && MayReturnModified(registry_, owner)))
       continue;
     const MachineSet hosts = FindCheckpointReceivers(registry_, owner, machine_count);
     if (hosts.IsEmpty()) continue;

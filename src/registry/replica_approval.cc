@@ -42,10 +42,14 @@ MachineSet FindCheckpointReceivers(const Registry& registry, MachineId owner, in
   return hosts;
 }
 
-bool HasWorkerLeft(const Registry& registry, MachineId machine) {
-  return std::ranges::all_of(registry.jobs.GetJobs(), [&](const Job& job) {
-    const JobClient* client = job.FindClient(registry.workers.GetWorker(machine).client.id);
-    return client == nullptr || client->has_left;
+bool MayReturnModified(const Registry& registry, MachineId machine) {
+  const WorkerRecord& worker = registry.workers.GetWorker(machine);
+  const WeightState state = registry.workers.GetWeightState(machine);
+  if (worker.is_attached || state == WeightState::kUndeclared || state == WeightState::kUnaccessed)
+    return false;
+  return std::ranges::any_of(registry.jobs.GetJobs(), [&](const Job& job) {
+    const JobClient* client = job.FindClient(worker.client.id);
+    return client != nullptr && !client->has_left;
   });
 }
 
@@ -53,9 +57,8 @@ MachineSet FindPossiblyModifiedHosts(const Registry& registry) {
   MachineSet hosts;
   for (const MachineId host : registry.workers.GetAssignedMachines().ToVector()) {
     const WeightState state = registry.workers.GetWeightState(host);
-    if (state == WeightState::kModified ||
-        (state != WeightState::kUndeclared &&
-         (registry.workers.GetWorker(host).is_attached || !HasWorkerLeft(registry, host))))
+    if (state == WeightState::kModified || MayReturnModified(registry, host) ||
+        (state != WeightState::kUndeclared && registry.workers.GetWorker(host).is_attached))
       hosts.Insert(host);
   }
   return hosts;

@@ -10,8 +10,9 @@ namespace hulmesh {
 [[nodiscard]] MachineSet FindCheckpointReceivers(const Registry& registry, MachineId owner,
                                                  int machine_count);
 
-// Returns whether the log has recorded that the latest worker of `machine` closed its connection.
-[[nodiscard]] bool HasWorkerLeft(const Registry& registry, MachineId machine);
+// Returns whether the worker of `machine` is detached, and may attach again with modified experts
+// that it has not declared.
+[[nodiscard]] bool MayReturnModified(const Registry& registry, MachineId machine);
 
 // Returns the machines whose worker has modified experts, or may have some that it has not
 // declared.

@@ -49,12 +49,13 @@ void WorkerTable::UpdateWeightStates(const ClientDescription& client, const Mach
   for (const MachineId machine : machines.ToVector()) {
     const ClientDescription& worker = GetWorker(machine).client;
     if (worker.process != client.process || !client.model_id.starts_with(worker.model_id)) continue;
-    const auto* suffix = std::ranges::find(
-        kWeightStateSuffixes, std::string_view(client.model_id).substr(worker.model_id.size()));
-    if (suffix == kWeightStateSuffixes.end()) continue;
+    const auto* entry = std::ranges::find(
+        kWeightStateSuffixes, std::string_view(client.model_id).substr(worker.model_id.size()),
+        [](const auto& each) { return each.second; });
+    if (entry == kWeightStateSuffixes.end()) continue;
     if (machine >= weight_states.size())
       weight_states.resize(machine + 1, WeightState::kUndeclared);
-    weight_states[machine] = static_cast<WeightState>(suffix - kWeightStateSuffixes.begin());
+    weight_states[machine] = entry->first;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 #include <vector>
 
 #include "protocol/job_entries.h"
@@ -28,11 +29,16 @@ enum class WeightState : std::uint8_t {
   kModified,      // Another worker of the model would load other weights.
   kInconsistent,  // A placement has been installed despite that.
   kUndeclared,    // The worker is no process of a parallelized model.
+  kUnaccessed,    // Original, and the worker declares another state before its caller can write.
 };
 
-// By WeightState. python/hulmesh/transformers/_replica_guard.py has the same strings.
-inline constexpr std::array kWeightStateSuffixes{" with original experts", " with modified experts",
-                                                 " with outdated or unassigned experts"};
+// python/hulmesh/transformers/_replica_guard.py has the same strings.
+inline constexpr auto kWeightStateSuffixes = std::to_array<std::pair<WeightState, const char*>>({
+    {WeightState::kOriginal, " with original experts"},
+    {WeightState::kModified, " with modified experts"},
+    {WeightState::kInconsistent, " with outdated or unassigned experts"},
+    {WeightState::kUnaccessed, " with unaccessed experts"},
+});
 
 // The owners of all machines' experts, as a function of the log.
 class WorkerTable {

@@ -44,7 +44,7 @@ def _compute_checksum(weights: dict[str, Any]) -> bytes:
 
 
 def _find_trainable_names(parameters: ExpertParameters) -> frozenset[str]:
-    return frozenset(name for name, each in parameters.items() if each.requires_grad)
+    return frozenset(name for name, each in parameters.get_weights().items() if each.requires_grad)
 
 
 def _format_key(key: ExpertKey) -> str:
@@ -56,7 +56,7 @@ class LocalExperts:
 
     `weights` has the dictionaries in which PyTorch keeps the parameters, so that it shows replaced
     ones too. Experts can move only if `is_source_kept`. `on_traversal(layer)` precedes each
-    traversal of a layer's experts through the model.
+    traversal of a layer's experts through the model, and `on_access()` each access to a parameter.
     """
 
     def __init__(
@@ -81,6 +81,7 @@ class LocalExperts:
         # Those that an installed placement has assigned. The others were loaded for a prepared one.
         self.installed_keys: set[ExpertKey] = set()
         self.on_traversal: Callable[[int], None] = lambda layer: None
+        self.on_access: Callable[[], None] = lambda: None
         self._layer_experts: list[dict[int, ExpertParameters]] = [{} for _ in modules]
         self._hidden_keys: set[ExpertKey] = set()  # The model's parameters omit them.
         for layer, module in enumerate(modules):
@@ -298,6 +299,7 @@ class LocalExperts:
             if self.is_source_kept:
                 self._checksums[layer, expert] = _compute_checksum(weights)
                 self._samples[layer, expert] = _read_sample(parameters.get_weights())
+            parameters.set_access_callback(self._report_access)
             self._layer_experts[layer][expert] = parameters
             self._replace_experts(layer)
             added_weights[layer, expert] = parameters.get_weights()
@@ -322,6 +324,9 @@ class LocalExperts:
 
     def _report_traversal(self, layer: int) -> None:
         self.on_traversal(layer)
+
+    def _report_access(self) -> None:
+        self.on_access()
 
     def _remove_expert(self, key: ExpertKey) -> None:
         reported_key = key if key in self.installed_keys else None

@@ -49,6 +49,7 @@ class ParameterAccess:
         self._is_undecided = False  # The change is neither installed nor abandoned.
         self._is_deadline_renewed = False
         self._has_overdue_traversal = False
+        self._are_approvals_suspended = False
         self._latest_layer = 0  # Of the latest traversal.
 
     @contextlib.contextmanager
@@ -58,6 +59,18 @@ class ParameterAccess:
                 self._condition.wait(timeout)
             yield
             self._approval_time = time.monotonic() + _APPROVAL_DELAY
+
+    @contextlib.contextmanager
+    def suspend_approvals(self) -> Iterator[None]:
+        """Encloses a wait within an access, which must not shorten the time for its write."""
+        self._are_approvals_suspended = True
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._are_approvals_suspended = False
+                self._approval_time = time.monotonic() + _APPROVAL_DELAY
+                self._condition.notify_all()
 
     def order_traversal(self, layer: int) -> None:
         """Precedes a traversal of the parameters of `layer`, and waits for the decision on a
@@ -90,10 +103,14 @@ class ParameterAccess:
 
     def delay_approval(self) -> None:
         with self._condition:
-            # Accesses that do not wait for the decision must not postpone it indefinitely.
-            deadline = max(self._approval_time, self._change_deadline)
-            while (timeout := min(self._approval_time, deadline) - time.monotonic()) > 0:
-                self._condition.wait(timeout)
+            while True:
+                # Accesses that do not wait for the decision must not postpone it indefinitely.
+                deadline = max(self._approval_time, self._change_deadline)
+                while (timeout := min(self._approval_time, deadline) - time.monotonic()) > 0:
+                    self._condition.wait(timeout)
+                if not self._are_approvals_suspended:
+                    return
+                self._condition.wait()
 
     def record_decision(self) -> bool:
         """Returns whether a traversal has stopped waiting for this decision."""

@@ -66,6 +66,11 @@ def call_with_retries(function: Callable[[], _Result], timeout: float) -> _Resul
         time.sleep(_RETURN_POLL_SECONDS)
 
 
+def read_slot_arrays(client: Client) -> list[Any]:
+    """Returns an array [machines, slots] for each row of the placement."""
+    return [np.reshape(row, (client.settings.machine_count, -1)) for row in client.get_placement()]
+
+
 class PeerProcesses:
     """The processes of the ranks in [0, `size`) other than `rank`, as the status shows them."""
 
@@ -91,18 +96,19 @@ class PeerProcesses:
                 )
             time.sleep(_RETURN_POLL_SECONDS)
 
-    def wait_for_workers(self) -> None:
-        """Returns when each expert of the current placement has a worker."""
+    def wait_for_workers(self) -> dict[str, Any]:
+        """Returns the status when each expert of the current placement has a worker."""
         self._connect_deadline = time.monotonic() + self._timeout
         while (status := self._wait_for_status(self._connect_deadline))["unhosted_experts"]:
             # The status also lists the experts that other models lack.
             has_other_model = any(job["model_id"] != self._model_id for job in status["jobs"])
             if has_other_model and self._hosts_all_experts(status):
-                return
+                break
             if time.monotonic() > self._connect_deadline:
                 absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
                 raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
             time.sleep(_WORKER_POLL_SECONDS)
+        return status
 
     def collect_marker_values(self, suffix: str) -> list[str]:
         """Waits until each available process has a client whose model id continues with `suffix`,
@@ -238,13 +244,11 @@ class PeerProcesses:
         return rows is None or any((row[rank] >= 0).any() for row in rows)
 
     def _try_read_slots(self) -> list[Any] | None:
-        """Returns an array [machines, slots] for each row of the placement."""
         with (
             contextlib.suppress(Error),
             connect(self._state_dir, timeout=_RECONNECT_TIMEOUT) as observer,
         ):
-            shape = (observer.settings.machine_count, -1)
-            return [np.reshape(row, shape) for row in observer.get_placement()]
+            return read_slot_arrays(observer)
         return None
 
     def _list_jobs(self, status: dict[str, Any] | None) -> list[dict[str, Any]]:

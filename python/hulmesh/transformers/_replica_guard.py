@@ -28,6 +28,7 @@ class _WeightState(enum.Enum):
     ORIGINAL = " with original experts"
     MODIFIED = " with modified experts"
     INCONSISTENT = " with outdated or unassigned experts"
+    UNACCESSED = " with unaccessed experts"
 
 
 class ReplicaGuard:
@@ -69,7 +70,11 @@ class ReplicaGuard:
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
         self._source_hosts: dict[ExpertKey, set[int]] = {}  # Of the experts that it would gain.
         self._has_status = False
-        self._is_accessed = False  # The caller has had the experts' parameters.
+        self._is_accessed = False  # The caller has traversed the experts, or had a parameter.
+        self._is_writable = False  # The caller has asked for a parameter.
+        self._first_access_lock = threading.Lock()
+        # Set from `allow_replacement` until the first access has succeeded.
+        self._read_placement: Callable[[], list[Any]] | None = None
         self._access = ParameterAccess(self._is_change_installed)
         self._process_id = os.getpid()
         self._callback_thread_id: int | None = None
@@ -91,6 +96,7 @@ class ReplicaGuard:
         self._marker: Client | None = None  # Shows an inconsistent state in the status.
         self._is_closed = False
         experts.on_traversal = self._order_traversal
+        experts.on_access = self._declare_access
 
     def close(self) -> None:
         self._is_closed = True
@@ -103,10 +109,18 @@ class ReplicaGuard:
                 thread.join()
         self._writes.close()
 
+    def allow_replacement(self, read_placement: Callable[[], list[Any]]) -> None:
+        """Lets the rebalancer replace this process while its machine is absent, until the caller
+        accesses a parameter. `read_placement()` returns an array [machines, slots] for each row."""
+        with self._first_access_lock:
+            if not self._is_writable:
+                self._read_placement = read_placement
+                self._declare_state()
+
     def get_writable_weights(self) -> dict[ExpertKey, dict[str, Any]]:
         """Waits for a move in progress. Omits the unchanged experts that only await their drop."""
+        self._declare_access()
         with self._access.exclude_changes():
-            self._is_accessed = True
             self._experts.request_checksums()
             self._writes.request_scan()
             return {
@@ -202,11 +216,40 @@ class ReplicaGuard:
             self._access.end_change()
         self._update_consistency()
 
-    def _order_traversal(self, layer: int) -> None:
+    def _is_caller_thread(self) -> bool:
         # A forked child gets no decision, and may have inherited a held lock.
-        if os.getpid() == self._process_id and threading.get_ident() != self._callback_thread_id:
+        return os.getpid() == self._process_id and threading.get_ident() != self._callback_thread_id
+
+    def _order_traversal(self, layer: int) -> None:
+        if self._is_caller_thread():
             self._is_accessed = True
             self._access.order_traversal(layer)
+
+    def _declare_access(self) -> None:
+        """Returns once the rebalancer can no longer replace this process without its approval."""
+        if (self._is_writable and self._read_placement is None) or not self._is_caller_thread():
+            return
+        with self._first_access_lock:
+            self._is_accessed = self._is_writable = True
+            if self._read_placement is not None and not self._is_closed:
+                with self._access.suspend_approvals():
+                    self._end_replacement(self._read_placement)
+            self._read_placement = None
+
+    def _end_replacement(self, read_placement: Callable[[], list[Any]]) -> None:
+        """Raises if a write could miss a replica of which this process has not known."""
+        prepared_hosts, hosts = self._prepared_hosts, self._hosts
+        self._declare_state()
+        rows = call_with_retries(read_placement, self._timeout)
+        for (layer, expert), ranks in hosts.items():
+            is_host = (rows[layer % len(rows)] == expert).any(axis=1)
+            known_ranks = ranks | prepared_hosts.get((layer, expert), set())
+            if new_ranks := sorted(rank for rank in self._world - known_ranks if is_host[rank]):
+                raise Error(
+                    f"ranks {new_ranks} have loaded expert {expert} of MoE layer {layer} while the "
+                    f"machine of rank={self._rank} was absent. Repeat this access to the "
+                    "parameters; if it is for a write, repeat it in all processes"
+                )
 
     def _start_write_polling(self) -> None:
         self._has_approved_move = True
@@ -307,7 +350,7 @@ class ReplicaGuard:
         peers = self._world - {self._rank}
         self._modified_peers = peers.intersection(status.modified_ranks)
         self._inconsistent_peers = peers.intersection(status.inconsistent_ranks)
-        recorded_state = _WeightState.ORIGINAL
+        recorded_state = self._get_unmodified_state()
         if self._rank in status.modified_ranks:
             recorded_state = _WeightState.MODIFIED
         elif self._rank in status.inconsistent_ranks:
@@ -347,12 +390,16 @@ class ReplicaGuard:
             self._accepted_hosts = dict(self._hosts)
         self._declare_state()
 
+    def _get_unmodified_state(self) -> _WeightState:
+        is_replaceable = self._read_placement is not None and not self._is_writable
+        return _WeightState.UNACCESSED if is_replaceable else _WeightState.ORIGINAL
+
     def _declare_state(self) -> None:
         """Returns once the cluster has recorded the state."""
         self._writes.publish_writes()
         with self._declaration_lock:
             is_modified = self._is_modified or self._writes.has_published_writes()
-            state = _WeightState.MODIFIED if is_modified else _WeightState.ORIGINAL
+            state = _WeightState.MODIFIED if is_modified else self._get_unmodified_state()
             if self._is_inconsistent or self._missed_key:
                 state = _WeightState.INCONSISTENT
             if state == self._declared_state:

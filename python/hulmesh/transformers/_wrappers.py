@@ -32,7 +32,28 @@ def _reject_sharding(name: str) -> NoReturn:
 
 
 class _SortedParameters(collections.UserDict[str, Any]):
-    """Iterates alphabetically, as saved optimizer states expect. `data` has the insertion order."""
+    """Iterates alphabetically, as saved optimizer states expect. `data` has the insertion order.
+    `on_access` precedes each read or assignment of a parameter, except through `data`."""
+
+    on_access: Callable[[], None] | None = None
+
+    def __getitem__(self, name: str) -> Any:
+        self._report_access()
+        return self.data[name]
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._report_access()
+        self.data[name] = value
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Omits `on_access`. A pickled tensor can share its memory with another process."""
+        self._report_access()
+        return {"data": self.data}
+
+    @torch.compiler.assume_constant_result  # The compiler calls it once, and does not trace it.
+    def _report_access(self) -> None:
+        if self.on_access is not None:
+            self.on_access()
 
     def __iter__(self) -> Iterator[str]:
         return iter(sorted(self.data))
@@ -49,6 +70,10 @@ class ExpertParameters(torch.nn.ParameterDict):
     def get_weights(self) -> dict[str, Any]:
         """Returns the dictionary that stores the parameters, in insertion order."""
         return self.__dict__["_parameters"].data
+
+    def set_access_callback(self, on_access: Callable[[], None]) -> None:
+        """`on_access` precedes each access to the parameters, except through `get_weights`."""
+        self.__dict__["_parameters"].on_access = on_access
 
     def __setattr__(self, name: str, value: Any) -> None:
         if is_sharded(value):
@@ -128,7 +153,7 @@ _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
 
 
 def _find_expert_ids() -> set[int]:
-    return {id(each) for expert in list(_all_experts) for each in expert.parameters()}
+    return {id(each) for expert in list(_all_experts) for each in expert.get_weights().values()}
 
 
 def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> None:

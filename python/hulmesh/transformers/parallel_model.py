@@ -35,6 +35,7 @@ from hulmesh.transformers._processes import (
     call_with_retries,
     connect_with_retries,
     get_trained_model_id,
+    read_slot_arrays,
 )
 from hulmesh.transformers._replica_guard import ReplicaGuard
 from hulmesh.transformers._trainable_flags import TrainableFlagExchange
@@ -131,9 +132,7 @@ def _get_cluster_flags(modules: list[Any]) -> dict[str, int]:
 
 def _read_rank_experts(client: Client, rank: int, timeout: float = 0) -> list[list[int]]:
     """Returns one list for each row of the placement. Outlasts an outage of `timeout` seconds."""
-    rows = call_with_retries(client.get_placement, timeout)
-    shape = (client.settings.machine_count, -1)
-    slots = (np.reshape(row, shape)[rank] for row in rows)
+    slots = (row[rank] for row in call_with_retries(lambda: read_slot_arrays(client), timeout))
     return [row[row >= 0].tolist() for row in slots]
 
 
@@ -245,6 +244,10 @@ class ExpertParallelism:
             with connect(state_dir, timeout=_SLOT_QUERY_TIMEOUT) as observer:
                 return _read_rank_experts(observer, rank)
 
+        def read_placement() -> list[Any]:
+            with connect(state_dir, timeout=self._timeout) as observer:
+                return read_slot_arrays(observer)
+
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         writes = MissedWriteDetector(experts, rank, self._peers, connect_marker)
         guard = ReplicaGuard(experts, rank, size, connect_marker, read_slots, writes, self._timeout)
@@ -283,7 +286,8 @@ class ExpertParallelism:
         )
         self._group_client._orders_updates = False  # Each dispatch waits for all processes.
         self._dispatcher = GroupDispatcher(self._group_client, rank, self._passes)
-        self._peers.wait_for_workers()
+        if self._peers.wait_for_workers()["rebalance_slot_count"] > 0:
+            guard.allow_replacement(read_placement)
         if is_default_id:  # The machines of such processes may have returned meanwhile.
             self._peers.reject_trained_processes()
         self._is_connected = True
@@ -369,7 +373,8 @@ class ExpertParallelism:
         """A backward pass to a layer without trainable experts must not cross one that raises."""
         if self.lockstep or all(module.training for module in self._modules[layer:]):
             return True
-        return any(each.requires_grad for each in self._modules[layer].local_experts.parameters())
+        experts = self._modules[layer].local_experts.values()
+        return any(each.requires_grad for e in experts for each in e.get_weights().values())
 
     def _has_group_layer(self, modules: list[Any]) -> bool:
         return any(self.lockstep or each.training for each in modules)
@@ -402,7 +407,7 @@ class ExpertParallelism:
         check_adapters(self.model, name, module, self._merged_adapters)
         check_original_parameters(name, module)
         for expert in list(module.local_experts.values()):
-            for parameter in expert._parameters.values():
+            for parameter in expert.get_weights().values():
                 reject_tangent(parameter)
 
     def _list_training_parameters(self) -> list[torch.nn.Parameter]:
