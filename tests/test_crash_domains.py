@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -67,6 +68,30 @@ def assert_stored_on_serving_host(hosts, names, steps):
             assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
 
 
+@contextlib.contextmanager
+def run_load(hosts, names):
+    """Runs steps on the first hosts, which have four machines each, until the block ends."""
+    is_stopping = threading.Event()
+    step_counts = [0] * len(names)
+
+    def run_steps(index):
+        ranks = range(4 * index, 4 * index + 4)
+        with hulmesh.connect(hosts.directory / names[index], ranks) as client:
+            batches = make_batches(client, 64)
+            while not is_stopping.is_set():
+                client.exchange(batches)
+                step_counts[index] += 1
+
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_in_parallel, run_steps, range(len(names)))
+        try:
+            wait_until(lambda: all(step_counts))
+            yield
+        finally:
+            is_stopping.set()
+            load.result()
+
+
 @pytest.mark.parametrize("is_link_cut", [False, True])
 def test_crash_beside_drained_branches_cuts_off_no_result(run_hulmesh, tmp_path, is_link_cut):
     # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
@@ -83,15 +108,7 @@ def test_crash_beside_drained_branches_cuts_off_no_result(run_hulmesh, tmp_path,
         assert_fetchable(cluster, result, range(4))
 
 
-UNFINISHED_REPAIR = pytest.mark.xfail(
-    reason="ST41: a step does not wait for copies beyond --copies",
-    raises=hulmesh.ResultUnreachable,
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("awaits_repairs", [True, pytest.param(False, marks=UNFINISHED_REPAIR)])
-def test_crash_beside_three_links_that_are_down_cuts_off_no_result(tmp_path, awaits_repairs):
+def test_crash_beside_three_links_that_are_down_cuts_off_no_result(tmp_path):
     # Machine 0 has the leaves 1-4. The links 3 +x, 2 +x and 2 -x form a triangle of the last three.
     edges_path = write_edges(tmp_path, "3 4", "2 3", "2 4", "0 1", "0 2", "0 3", "0 4")
     flags = {"topology": edges_path, "link_rate": "1Mbit", "allow_faults": True}
@@ -103,8 +120,6 @@ def test_crash_beside_three_links_that_are_down_cuts_off_no_result(tmp_path, awa
             time.sleep(3)
         with cluster.connect() as client:
             result = client.exchange(make_batches(client, 500))
-        if awaits_repairs:
-            wait_for_repairs(cluster)
         cluster.inject_fault("kill", machine=0)
         wait_for_takeover(cluster, 1, 2, 3)
         assert_fetchable(cluster, result, range(5))
@@ -194,16 +209,23 @@ def test_drain_under_load_finishes_on_four_hosts_in_alternating_racks(create_hos
         d="z=3 rack=2",
     )
     hosts.start_all()
-
-    def run_load(index):
-        ranks = range(4 * index, 4 * index + 4)
-        with hulmesh.connect(hosts.directory / "abc"[index], ranks) as client:
-            batches = make_batches(client, 64)
-            while not drain.done():
-                client.exchange(batches)
-
-    with ThreadPoolExecutor() as executor:
-        drain = executor.submit(hosts.run, "d", "drain", "--machines=15", "--timeout=60")
-        run_in_parallel(run_load, range(3))
-    assert drain.result().returncode == 0
+    with run_load(hosts, "abc"):
+        hosts.run("d", "drain", "--machines=15", "--timeout=60")
     assert hosts.get_status()["drained_machines"] == [15]
+
+
+def test_operator_commands_pass_under_load_on_three_interleaved_racks(create_hosts):
+    # Each result needs three copies. Without syncs, no disk of a loaded host counts as slow.
+    options = {
+        name: f"z={index} rack={index % 3}{' etcd' if index < 3 else ''}"
+        for index, name in enumerate("abcdef")
+    }
+    hosts = create_hosts(
+        "--replicas=2", "--link-rate=unlimited", "--no-fsync", torus="2x2x6", **options
+    )
+    hosts.start_all()
+    with run_load(hosts, "abc"):
+        counts = [hosts.get_status().get("under_replicated_result_count") for _ in range(20)]
+        assert set(counts) - {None} == {0}
+        hosts.run("f", "drain", "--host=f", "--timeout=60")
+        hosts.run("f", "down", "--if-safe")

@@ -19,11 +19,11 @@ The crash domains omitted these parts. Some of them are disjoint, so two copies 
 ## Fix
 
 The list of ST39 includes them. While a part with an undrained machine lacks a copy, the result counts as under-replicated,
-and a repair adds one, also beyond `--copies`. ST41 and ST42 remain.
+and a repair adds one, also beyond `--copies`. Since ST41, the step itself writes these copies. ST42 remains.
 
 ## Cost
 
-Where `--copies` holders cannot cover all parts, each result needs repairs, and disk space for up to one copy in each part.
+Where `--copies` holders cannot cover all parts, each result needs disk space for up to one copy in each part.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# ST41 (open): a crash before the additional copy cuts off a result
+# ST41: a crash before the additional copy cuts off a result
 
 ## Found by
 
@@ -6,34 +6,35 @@ Review and independent testing of the fix of ST40.
 
 ## Symptom
 
-Machine 0 has four leaves, and three links between them are out. It crashes directly after an acknowledgement, and results of that step are unreachable until it returns.
+Machine 0 had four leaves, and three links between them were out. It crashed directly after an acknowledgement, and results of that step were unreachable until it returned.
 
-Where each result needs such a copy, load also affects the operator's commands. With one looping client:
-
-| Cluster | `status --check` fails | `drain` | `down --if-safe` without a drain |
-|---|---|---|---|
-| `4x4x4`, four of eight hosts stopped | 18-20 of 20 times | A host: 0.2 and 0.3 s. One machine: 10.5 s, and a timeout after 30 s (then 0.1 s without load) | 0.9 and 2.8 s |
+Under load, `status --check` failed 18 to 20 times of 20 on `4x4x4` with four of eight hosts stopped, and on six hosts in the racks 1, 2, 3, 1, 2, 3.
+`drain` took 4 to 11 s or timed out, and `down --if-safe` could refuse.
 
 ## Cause
 
-No two holders cover all parts that may continue. A step waits for `--copies` holders, and a repair adds the others afterwards.
-Until then, the result counts as under-replicated. `drain` and `down --if-safe` wait for a moment without such a result, which is rare under load.
-The latter refuses after 10 s.
-
-In 3 of 96,000 graphs of `RandomGraphTest`, each with hosts and an absent machine, a repair was needed although the exhaustive search found two sufficient holders.
-The probable cause is that the policy also covers parts that continue only if a returning machine lacks some of its links.
+No two holders covered all parts that may continue. A step waited for `--copies` holders, and a repair added the others afterwards.
+Until then, the result counted as under-replicated. `drain` and `down --if-safe` wait for a moment without such a result, which was rare under load.
 
 ## Fix
 
-None. A larger `--copies` avoids it if that many holders can cover the parts. `drain` finishes once the clients pause.
+`BackupSource` adds a holder in each part that lacks one, and the step waits for it. The router plans paths to the first `--copies` holders;
+the others get their rows as a replacement holder does. A holder with a full or slow disk is replaced within its part.
+The counts and the commands are unchanged. On both clusters, `status --check` now passes 20 times of 20, and `drain` takes under 1 s.
+
+A step still does not wait for a part whose disks are all full or slow. Its results count as under-replicated until a repair succeeds.
 
 ## Failed attempts
 
-Letting the step wait for the additional copies was rejected unbuilt: the router plans at most three backup paths, and the parts can need more.
-So was omitting these repairs from the count that `drain` awaits: the drained machine may have the only copy of a part.
+Omitting these repairs from the count that `drain` awaits was rejected unbuilt: the drained machine may have the only copy of a part.
+So was an exact `CountDisjointParts`: three interleaved racks would need only two copies, but a rack's crash could cut off both.
 
-Six hosts in the racks 1, 2, 3, 1, 2, 3 also need such repairs without a fault, since `CountDisjointParts` is only a lower bound. `drain` took 4-11 s there.
+## Cost
+
+On such layouts, a step waits for more disks, and the additional copies travel with its traffic instead of at a repair's priority.
 
 ## Test
 
-`test_crash_beside_three_links_that_are_down_cuts_off_no_result[False]` is an expected failure. No test shows the timeout of `drain`.
+`AdditionalCopyTest` has interleaved hosts, interleaved racks and stopped hosts, and `AdditionalCopyFaultTest` full and slow disks.
+`test_crash_beside_three_links_that_are_down_cuts_off_no_result` has the sparse graph, and
+`test_operator_commands_pass_under_load_on_three_interleaved_racks` the commands.

@@ -16,15 +16,15 @@ The crash of either rack leaves four equal parts, and each had to have a copy. S
 
 ## Fix
 
-The policy ignores a rack's crash that leaves three or more largest parts. One call of `SelectHolder` ends its search after 256 failed attempts, and repairs cover the remaining parts.
+The policy ignores a rack's crash that leaves three or more largest parts. One call of `SelectHolder` ends its search after 256 failed attempts, and additional copies cover the remaining parts.
 
 Four hosts in alternating racks still needed four copies, so no rack's crash is covered if their parts include more than `--copies` disjoint ones.
 `test_drain_under_load_finishes_on_four_hosts_in_alternating_racks` shows that case.
 
 ## Cost
 
-After such a crash, results can be unreachable until the rack returns (ST42). Other layouts in which each result needs a repair remain (ST41).
+After such a crash, results can be unreachable until the rack returns (ST42). ST41 fixes the other layouts in which each result needed a repair.
 
 ## Test
 
-`RackHoldersTest.BackupOnEightHostsInAlternatingRacksNeedsNoRepair`. No test asserts the duration of the search.
+`RackHoldersTest.BackupOnEightHostsInAlternatingRacksNeedsNoRepair`. `PartCoverageTest.SearchWithoutASolutionEndsAndAdditionalHoldersCoverAllParts` does not end without the limit of the search.

@@ -35,6 +35,14 @@ std::vector<MachineId> BackupSource::Backup::ListHolders() const {
   return machines;
 }
 
+std::vector<MachineId> BackupSource::Backup::ListConfirmedHolders() const {
+  std::vector<MachineId> machines;
+  for (const Holder& holder : holders) {
+    if (holder.state == HolderState::kConfirmed) machines.push_back(holder.machine);
+  }
+  return machines;
+}
+
 BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incarnation)
     : config_(dependencies.config),
       registry_(dependencies.registry),
@@ -211,7 +219,17 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
     if (!holder) return false;
     AddHolder(backup, *holder, state);
   }
+  AddCrashDomainHolders(backup, state, candidates);
   return true;
+}
+
+void BackupSource::AddCrashDomainHolders(Backup& backup, HolderState state,
+                                         std::span<const MachineId> first_candidates) {
+  while (policy_.LacksCrashDomain(backup.ListHolders())) {
+    const auto holder = SelectHolder(backup, first_candidates, /*accepts_slow_disk=*/false);
+    if (!holder || !policy_.AddsCrashDomain(backup.ListHolders(), *holder)) return;
+    AddHolder(backup, *holder, state);
+  }
 }
 
 std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {
@@ -248,6 +266,10 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
 }
 
 void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
+  if (policy_.IsSufficient(backup.ListConfirmedHolders())) {
+    holder.is_replaced = true;
+    return ConfirmIfComplete(backup);
+  }
   // One replacement at a time: on a shared device, each further copy would slow all the others.
   if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
   holder.is_replaced = true;
@@ -261,12 +283,19 @@ void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
 
 void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
   holder = {holder.machine, HolderState::kConfirmed};
-  std::vector<MachineId> confirmed_holders;
-  for (const Holder& other : backup.holders) {
-    if (other.state == HolderState::kConfirmed) confirmed_holders.push_back(other.machine);
-  }
+  ConfirmIfComplete(backup);
+}
+
+void BackupSource::ConfirmIfComplete(Backup& backup) {
+  const std::vector<MachineId> confirmed_holders = backup.ListConfirmedHolders();
   if (!policy_.IsSufficient(confirmed_holders)) return;
   backup.is_awaiting_space = false;
+  AddCrashDomainHolders(backup, HolderState::kAwaitingInventory, /*first_candidates=*/{});
+  const auto is_awaited = [&](const Holder& holder) {
+    return holder.state != HolderState::kConfirmed && !holder.is_replaced &&
+           policy_.AddsCrashDomain(confirmed_holders, holder.machine);
+  };
+  if (std::ranges::any_of(backup.holders, is_awaited)) return;
   std::erase_if(backup.holders, [&](const Holder& other) {
     if (other.state == HolderState::kConfirmed) return false;
     peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id, other.is_replaced});
@@ -306,7 +335,7 @@ void BackupSource::RequestSpace(Backup& backup) {
 }
 
 void BackupSource::CompleteHolders(Backup& backup) {
-  if (AddHolders(backup, HolderState::kAwaitingInventory)) return;
+  if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
   if (backup.may_get_space) return RequestSpace(backup);
   CancelHolders(backup);
   backup.messages.clear();

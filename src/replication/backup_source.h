@@ -74,12 +74,17 @@ class BackupSource {
     [[nodiscard]] bool IsConfirmed() const;
     // Leaves out those that are replaced.
     [[nodiscard]] std::vector<MachineId> ListHolders() const;
+    [[nodiscard]] std::vector<MachineId> ListConfirmedHolders() const;
   };
 
   // Adds holders in `state` until they suffice, first from `preferred_holders`. Returns false if
   // there are not enough usable machines.
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
                                 std::span<const MachineId> preferred_holders = {});
+  // Adds a holder, beyond `copy_count`, in each crash domain that lacks one and has a disk that is
+  // neither full nor slow. Requires sufficient holders.
+  void AddCrashDomainHolders(Backup& backup, HolderState state,
+                             std::span<const MachineId> first_candidates);
   [[nodiscard]] std::vector<MachineId> SortNearbyCandidates(const Backup& backup) const;
   [[nodiscard]] std::optional<MachineId> SelectHolder(const Backup& backup,
                                                       std::span<const MachineId> first_candidates,
@@ -92,6 +97,9 @@ class BackupSource {
   void RequestSpace(Backup& backup);
   void ReplaceSlowHolder(Backup& backup, Holder& holder);
   void ConfirmHolder(Backup& backup, Holder& holder);
+  // Cancels the unconfirmed holders if the confirmed ones suffice, and no holder that is not
+  // replaced would add a crash domain.
+  void ConfirmIfComplete(Backup& backup);
   void CancelHolders(Backup& backup);
   [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
   [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;

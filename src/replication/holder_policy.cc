@@ -16,7 +16,8 @@ constexpr int kHostLevel = 1;
 constexpr int kMaxFullDiskCount = 8;
 // Of one rack's crash. With racks that alternate, each result would need a copy on each host.
 constexpr std::size_t kMaxRackPartCount = 2;
-// Of one SelectHolder call, whose search is exponential in `copy_count`. Repairs cover the rest.
+// Of one SelectHolder call, whose search is exponential in `copy_count`. Additional holders cover
+// the remaining parts.
 constexpr int kMaxFailedAttemptCount = 256;
 
 bool HasCopy(const MachineSet& part, std::span<const MachineId> holders) {
@@ -44,7 +45,7 @@ std::vector<MachineSet> ListPartsAfterAnyCrash(const ClusterConfig& config,
       std::back_inserter(parts));
   std::vector<MachineSet> rack_parts = ListPartsAfterGroupCrashes(
       config.topology, members, is_down, config.rack_indexes, kMaxRackPartCount);
-  // Otherwise each result would need repairs, also without any fault.
+  // Otherwise each result would need a copy in each part, also without any fault.
   if (CountDisjointParts(rack_parts) <= config.copy_count) {
     std::ranges::move(rack_parts, std::back_inserter(parts));
   }

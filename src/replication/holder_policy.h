@@ -32,8 +32,7 @@ class HolderPolicy {
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
   // Returns whether one crash could cut off all of `holders`, although the members allow holders
-  // for which it cannot. A step does not wait for that, but a repair follows, which exceeds the
-  // number of copies if necessary.
+  // for which it cannot. Backups and repairs then add holders, also beyond the number of copies.
   [[nodiscard]] bool LacksCrashDomain(std::span<const MachineId> holders) const;
   [[nodiscard]] bool AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const;
   // Returns a further holder, from `first_candidates` or else from `all_candidates`, which begin

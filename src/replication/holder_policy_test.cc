@@ -290,6 +290,26 @@ TEST(PartCoverageTest, SearchTriesAnotherRackAfterThreeHostsOfTheSamePart) {
   EXPECT_EQ(SelectNextHolder(config, {}), 3);
 }
 
+// Without the limit on failed attempts, the search tries about 10^8 triples of holders.
+TEST(PartCoverageTest, SearchWithoutASolutionEndsAndAdditionalHoldersCoverAllParts) {
+  // The crash of any host leaves five equal parts of the ring.
+  ClusterConfig config = MakeTestConfig("500x1x1");
+  config.copy_count = 4;
+  for (int machine = 0; machine < 500; ++machine) config.host_indexes.push_back(machine % 100);
+  HolderPolicy policy(config);
+  policy.SetMembers(MachineSet::MakeFull(500), {});
+  std::vector<MachineId> holders = SelectBackupHolders(config, policy, /*rank=*/0);
+  EXPECT_EQ(std::ssize(holders), config.copy_count);
+  const std::vector<MachineId> candidates = ListHolderCandidates(config, 0);
+  while (policy.LacksCrashDomain(holders)) {
+    const MachineId holder =
+        policy.SelectHolder(holders, {}, candidates, {MachineSet(), {}}, false).value();
+    ASSERT_TRUE(policy.AddsCrashDomain(holders, holder));
+    holders.push_back(holder);
+  }
+  EXPECT_THAT(holders.size(), testing::AllOf(testing::Ge(6U), testing::Le(10U)));
+}
+
 TEST(PartCoverageTest, LastHolderAndLastUndrainedHolderOfAPartAreNotSurplus) {
   // Machine 3 is the last holder of {3, 4}, and machine 2 the last undrained one of {2, 3, 4}.
   const ClusterConfig config = MakeTestConfig("mesh:5x1x1");
