@@ -8,6 +8,7 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+from history_checker import episodes
 from history_checker.checker import HistoryChecker
 from history_checker.exact_sum import round_to_bf16, sum_terms, widen_bf16
 from history_checker.history import (
@@ -93,6 +94,23 @@ def test_promises_hold_when_one_of_four_hosts_loses_its_disk(hulmesh_path, tmp_p
     assert checker.counts["faults"] == 2 and checker.counts["fetches fetched"] > 0
 
 
+@pytest.mark.parametrize("host_count", [3, 4])
+def test_split_may_cut_off_all_machines_of_a_client(hulmesh_path, tmp_path, host_count):
+    settings = SMALL_CLUSTER | {"torus": f"1x1x{host_count}", "hosts": host_count}
+    scenario = Scenario(**settings, seconds=600, episodes=1, kinds=["split"])
+    record_scenario(scenario, hulmesh_path, tmp_path)
+    history = load_history(tmp_path)
+    assert HistoryChecker(history).find_violations() == []
+    (outage,) = history.get_events(Outage)
+    (window,) = (
+        window
+        for window in history.get_events(ProgressWindow)
+        if outage.start <= window.start <= outage.end
+    )
+    # Each client has the machine of its number.
+    assert sorted(set(range(host_count)) - set(window.clients)) in outage.sides
+
+
 def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_path):
     scenario = Scenario(torus="4x4x4", experts=32, top_k=8, hidden=32, replicas=2, window=2)
     scenario = dataclasses.replace(
@@ -102,6 +120,27 @@ def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_
     checker = HistoryChecker(load_history(tmp_path))
     assert checker.find_violations() == []
     assert checker.counts["drain samples"] == 4 * 6
+
+
+def test_drain_waits_for_a_link_that_is_held_down(hulmesh_path, tmp_path, monkeypatch):
+    link = (0, "+x")
+
+    def drain_after_two_cuts(recorder, episode):
+        for _ in range(2):
+            recorder.wait_for_status("the link", lambda status: not status["down_links"])
+            recorder.cluster.inject_link_faults("cut_link", [link])
+            recorder.wait_for_status("the cut", lambda status: status["down_links"])
+            recorder.cluster.inject_link_faults("restore_link", [link])
+        recorder.faulted_machines.add(link[0])
+        episodes.run_drain(recorder, episode)
+
+    monkeypatch.setattr(episodes, "select_link", lambda recorder, episode: link)
+    monkeypatch.setitem(episodes.EPISODES, "drain", drain_after_two_cuts)
+    scenario = Scenario(torus="3x3x1", call_timeout=30, episodes=1, kinds=["drain"], seconds=600)
+    record_scenario(scenario, hulmesh_path, tmp_path)
+    checker = HistoryChecker(load_history(tmp_path))
+    assert checker.find_violations() == []
+    assert checker.counts["drain samples"] == 6
 
 
 def test_attached_run_passes_on_healthy_cluster(hulmesh_path, start_cluster, tmp_path):

@@ -22,4 +22,4 @@ Such an episode takes up to 2 minutes longer.
 
 ## Test
 
-`scripts/check-history run --seed 730103 --seconds 60 --torus 3x2x1 --kinds flapping_link drain` reported P6 twelve times without the fix. It is not part of the test suite.
+`test_drain_waits_for_a_link_that_is_held_down`.

@@ -238,7 +238,7 @@ def run_split(recorder: Recorder, episode: Episode) -> None:
     recorder.wait_for_random_phase()
     recorder.cluster.inject_link_faults("cut_link", links)
     with recorder.record_outage(*sides):
-        recorder.wait_for_steps(2)
+        recorder.wait_for_steps(2, sides=sides)
     recorder.cluster.inject_link_faults("restore_link", links)
 
 

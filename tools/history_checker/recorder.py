@@ -9,7 +9,7 @@ from typing import Any
 
 import hulmesh
 
-from .client_pool import ClientPool
+from .client_pool import ClientPool, RunningClient
 from .cluster import Cluster, RunAborted
 from .history import Command, Episode, Fetch, Outage, ProgressWindow, Status, encode_result
 from .workload import list_expert_hosts, select_hot_experts
@@ -82,19 +82,34 @@ class Recorder:
             "etcd", lambda status: all(member["is_healthy"] for member in status["etcd_members"])
         )
 
-    def wait_for_steps(self, step_count: int = 1, requires_all_machines: bool = False) -> None:
-        """Waits until each client has an acknowledgement of its `step_count`-th next call."""
+    def wait_for_steps(
+        self,
+        step_count: int = 1,
+        requires_all_machines: bool = False,
+        sides: Iterable[Iterable[int]] = ((),),
+    ) -> None:
+        """Waits until each client has an acknowledgement of its `step_count`-th next call.
+
+        The machines of one of `sides` are cut off. A client without another rank is not awaited.
+        """
         start = time.monotonic()
         clients = self.pool.clients
         counter = "complete_count" if requires_all_machines else "acknowledged_count"
-        targets = [client.progress.started_count + step_count for client in clients]
-        has_progress = wait_until(
-            lambda: all(
-                getattr(client.progress, counter) >= target
-                for client, target in zip(clients, targets, strict=True)
+        targets = {
+            client.spec.number: client.progress.started_count + step_count for client in clients
+        }
+        client_groups = [
+            [client for client in clients if not set(client.spec.ranks) <= set(side)]
+            for side in sides
+        ]
+
+        def has_reached_targets(group: list[RunningClient]) -> bool:
+            return all(
+                getattr(client.progress, counter) >= targets[client.spec.number] for client in group
             )
-        )
-        numbers = [client.spec.number for client in clients]
+
+        has_progress = wait_until(lambda: any(map(has_reached_targets, client_groups)))
+        numbers = [client.spec.number for client in max(client_groups, key=has_reached_targets)]
         window = ProgressWindow(numbers, requires_all_machines, start, time.monotonic())
         self.writer.append_event(window)
         if not has_progress:
