@@ -1,5 +1,6 @@
 """`parallelize(directory)` reads the tensors that `from_pretrained` does, and saving loses none."""
 
+import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,7 @@ from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_model,
+    list_expert_parameters,
     run_backward,
     run_model_ranks,
     start_model_cluster,
@@ -102,6 +104,27 @@ def test_save_pretrained_raises_where_it_would_lose_experts(tmp_path):
     assert not output_directory.exists()
     model.save_pretrained(output_directory)
     assert (output_directory / "model.safetensors").exists()
+
+
+@pytest.mark.parametrize(
+    ("row", "model_id"), [(range(8), None), ([*[-1] * 8, *range(8)], "explicit")]
+)
+def test_trainer_does_not_save_if_only_another_process_trains_experts(tmp_path, row, model_id):
+    def check_rank(rank, model, barrier):
+        for is_trainable in (False, True):
+            for parameter in list_expert_parameters(model):
+                parameter.requires_grad_(is_trainable and rank == 1)
+            run_backward(model, rank)
+            for state in (None, model.state_dict()) if rank == 0 else ():
+                with (
+                    pytest.raises(hulmesh.InvalidArgument, match="trainable experts")
+                    if is_trainable
+                    else contextlib.nullcontext()
+                ):
+                    call_as_trainer(model.save_pretrained, tmp_path, state_dict=state)
+
+    with start_model_cluster(row=row) as cluster:
+        run_model_ranks(cluster, check_rank, model_id=model_id)
 
 
 def test_trainer_loads_the_state_of_another_rank_only_with_frozen_experts(tmp_path):

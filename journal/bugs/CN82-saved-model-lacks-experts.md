@@ -24,7 +24,7 @@ Raising for every caller broke programs of version 0.3.0 that save and load the 
 
 ## Cost
 
-To train experts, `Trainer` needs `save_strategy="no"`. If only other processes have trainable experts, the save may succeed; their load then raises.
+To train experts, `Trainer` needs `save_strategy="no"`. CN114 covers a saving process without trainable experts.
 
 ## Test
 

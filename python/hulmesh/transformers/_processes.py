@@ -36,6 +36,7 @@ _MARKER_TIMEOUT = 20
 # How long a process that has finished serves its experts to the others.
 _FINISH_TIMEOUT = 30 * 24 * 3600
 _FINISH_LABEL = 2**63  # The status reports no step with this label as stuck.
+_TRAINED_SUFFIX = " after training"
 _PERMANENT_FAILURES = (
     FailureReason.MISMATCH,
     FailureReason.MODEL_MISMATCH,
@@ -44,7 +45,7 @@ _PERMANENT_FAILURES = (
 
 
 def get_trained_model_id(model_id: str) -> str:
-    return f"{model_id} after training"
+    return model_id + _TRAINED_SUFFIX
 
 
 def connect_with_retries(
@@ -83,12 +84,17 @@ class PeerProcesses:
         self._model_id = model_id
         self._timeout = timeout
         self._connect_deadline = float("inf")
+        self._marker_deadline: float | None = None  # For the reconnection of a trained process.
 
-    def reject_trained_processes(self) -> None:
-        """Raises if a process that stays connected has trained the experts of this model id."""
-        trained_id = get_trained_model_id(self._model_id)
-        deadline = time.monotonic() + min(self._timeout, _DISCONNECT_TIMEOUT)
-        while ranks := self._find_connected_ranks(trained_id):
+    def has_trained_process(self) -> bool:
+        """Returns False while the cluster does not serve."""
+        return any(self.read_marker_values(_TRAINED_SUFFIX).values())
+
+    def reject_trained_processes(self, timeout: float = _DISCONNECT_TIMEOUT) -> None:
+        """Raises if a process that stays connected for `timeout` seconds has trained the experts of
+        this model id."""
+        deadline = time.monotonic() + min(self._timeout, timeout)
+        while ranks := self._find_trained_ranks():
             if time.monotonic() > deadline:
                 raise Error(
                     f"the processes of ranks {sorted(ranks)} have trained the experts of model_id="
@@ -192,13 +198,20 @@ class PeerProcesses:
             )
         return False
 
-    def _find_connected_ranks(self, model_id: str) -> set[int]:
-        return {
-            rank
-            for job in self._wait_for_status(time.monotonic() + self._timeout)["jobs"]
-            if job["model_id"] == model_id
-            for rank in set(job["ranks"]) - set(job["lost_ranks"])
-        }
+    def _find_trained_ranks(self) -> set[int]:
+        """A process's worker can reconnect before its marker, so this waits for a lost marker."""
+        trained_id = get_trained_model_id(self._model_id)
+        while True:
+            status = self._wait_for_status(time.monotonic() + self._timeout)
+            jobs = [job for job in status["jobs"] if job["model_id"] == trained_id]
+            lost_ranks = {rank for job in jobs for rank in job["lost_ranks"]}
+            ranks = {rank for job in jobs for rank in set(job["ranks"]) - set(job["lost_ranks"])}
+            if ranks or lost_ranks.isdisjoint(self._find_marker_values(status, _TRAINED_SUFFIX)):
+                return ranks
+            self._marker_deadline = self._marker_deadline or time.monotonic() + _RECONNECT_TIMEOUT
+            if time.monotonic() > self._marker_deadline:
+                return set()
+            time.sleep(_RETURN_POLL_SECONDS)
 
     def _wait_for_step(self, step: PendingStep) -> bool:
         """Returns whether `step` has ended before the status is due for a check."""

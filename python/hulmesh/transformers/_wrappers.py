@@ -6,6 +6,7 @@ them would be ignored.
 """
 
 import collections
+import copy
 import functools
 import inspect
 import itertools
@@ -238,6 +239,13 @@ def _check_expert_keys(module: Any, state_dict: Mapping[str, Any], prefix: str) 
         )
 
 
+def _has_removed_experts(model: Any, state_dict: Mapping[str, Any] | None) -> bool:
+    """A caller that has removed the experts of `model` from `state_dict` saves them itself."""
+    if state_dict is None or any(".local_experts." in key for key in state_dict):
+        return False
+    return any(len(module.local_experts) > 0 for module in find_experts_modules(model).values())
+
+
 def guard_saving(
     model: Any, source_directories: Iterable[Path], omits_trained_experts: Callable[[], bool]
 ) -> None:
@@ -257,8 +265,11 @@ def guard_saving(
                 f"save_directory={directory} has the checkpoint of this parallelized model, whose "
                 "experts save_pretrained would delete"
             )
-        has_experts = state_dict is None or any(".local_experts." in key for key in state_dict)
-        if has_experts and omits_trained_experts() and _is_called_by_trainer():
+        if (
+            _is_called_by_trainer()
+            and not _has_removed_experts(model, state_dict)
+            and omits_trained_experts()
+        ):
             raise InvalidArgument(
                 "Trainer would omit the other processes' trainable experts; give it "
                 "save_strategy='no', and save get_expert_parameters() in each process"
@@ -278,11 +289,25 @@ def check_original_parameters(name: str, module: Any) -> None:
             )
 
 
-def check_adapters(model: Any, name: str, module: Any, merged_adapters: Iterable[str]) -> None:
+def mark_merged_adapters(model: Any) -> dict[str, Any]:
+    """Returns `merged_adapters` for `check_adapters`. A later adapter may have the same name and
+    configuration object, so `model` gets copies of those configurations."""
+    configs = getattr(model, "peft_config", {})
+    copies = {
+        adapter: copy.copy(config)
+        for adapter, config in configs.items()
+        if getattr(config, "target_parameters", None)
+    }
+    configs.update(copies)
+    return copies
+
+
+def check_adapters(model: Any, name: str, module: Any, merged_adapters: dict[str, Any]) -> None:
     """Raises if a PEFT adapter of `model` targets a parameter of the experts `module`."""
     for adapter, config in getattr(model, "peft_config", {}).items():
-        targets = () if adapter in merged_adapters else getattr(config, "target_parameters", None)
-        for target in targets or ():
+        if merged_adapters.get(adapter) is config:
+            continue
+        for target in getattr(config, "target_parameters", None) or ():
             if any(f".{name}.{each}".endswith(f".{target}") for each in module.expert_shapes):
                 raise InvalidArgument(
                     f"adapter {adapter!r} targets {target}, but the experts are spread over the "

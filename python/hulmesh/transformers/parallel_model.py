@@ -6,6 +6,7 @@ import functools
 import multiprocessing.util
 import os
 import threading
+import time
 from pathlib import Path
 from typing import Any, Self
 
@@ -54,12 +55,14 @@ from hulmesh.transformers._wrappers import (
     check_original_parameters,
     check_state_dict,
     guard_saving,
+    mark_merged_adapters,
 )
 
 _IMPLEMENTATION_NAME = "hulmesh"
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
 # In seconds. A cluster that does not answer the first request for longer is probably stopped.
 _MAX_FIRST_OUTAGE = 30
+_TRAINING_CHECK_INTERVAL = 30  # In seconds. Each check reads the status.
 _SLOT_QUERY_TIMEOUT = 1  # In seconds. A traversal of the parameters waits for that query.
 
 
@@ -151,17 +154,19 @@ class ExpertParallelism:
         self._module_names, self._modules = list(modules), list(modules.values())
         self._experts = experts
         self._timeout = timeout
-        self._merged_adapters = set(getattr(model, "peft_config", ()))
+        self._merged_adapters = mark_merged_adapters(model)
         self._update = PendingUpdate(self._list_training_parameters, timeout / 2)
         self._cleanup = contextlib.ExitStack()
         self._process_id = os.getpid()
         self._is_connected = False
         self._is_trained = False
-        self._has_trained_experts = False
+        self._has_trained_experts = False  # In this process or another one.
         self._passes = PassTracker()
         self._pass_modules: list[Any] = []  # Those whose hooks have run in this pass, in order.
         self._has_group_steps = False  # Since the end of the previous forward pass.
-        self._trained_model_id: str | None = None  # Until the first backward pass.
+        self._trained_model_id: str | None = None  # Until the marker with this id is connected.
+        self._next_training_check_time = 0.0
+        self._is_launch_checked = False  # The other processes are known not to have trained before.
 
     def __enter__(self) -> Self:
         return self
@@ -255,8 +260,9 @@ class ExpertParallelism:
         self._cleanup.callback(guard.close)
         flag_exchange = TrainableFlagExchange(experts, self._peers, connect_marker)
         self._cleanup.callback(flag_exchange.close)
+        self._is_launch_checked = not is_default_id
+        self._trained_model_id = get_trained_model_id(model_id)
         if is_default_id:
-            self._trained_model_id = get_trained_model_id(model_id)
             self._peers.reject_trained_processes()
         options = {"model_id": model_id, "device": self.model.device, "timeout": self._timeout}
         # Each process is a job of its own, so none waits for the steps of another.
@@ -290,7 +296,7 @@ class ExpertParallelism:
             guard.allow_replacement(read_placement)
         if is_default_id:  # The machines of such processes may have returned meanwhile.
             self._peers.reject_trained_processes()
-        self._is_connected = True
+        self._is_launch_checked = self._is_connected = True
         atexit.register(self._close_at_exit)
         self._cleanup.callback(atexit.unregister, self._close_at_exit)
         if multiprocessing.parent_process() is not None:
@@ -318,6 +324,8 @@ class ExpertParallelism:
     def _serve_experts(
         self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
     ) -> torch.Tensor:
+        if not self._is_launch_checked:
+            self._peers.reject_trained_processes(timeout=0)
         # The training passes of all processes need a frozen layer that is in evaluation mode.
         if self._modules[layer].training:
             self._update.wait_for_update()
@@ -355,6 +363,8 @@ class ExpertParallelism:
                 output.register_hook(self._passes.record_backward)
             if trains_experts and output.requires_grad:
                 output.register_hook(self._record_backward)
+            elif output.requires_grad and self._trained_model_id is not None:
+                output.register_hook(self._schedule_training_check)
             return output.to(x.dtype)
         self._check_layer(layer)
         # A waiting evaluation holds the expert slot that this layer of a training pass needs.
@@ -419,11 +429,30 @@ class ExpertParallelism:
             self._has_trained_experts
             or self._experts.is_trainable()
             or self._dispatcher.has_recorded_for_peers()
+            or (self._is_connected and self._peers.has_trained_process())
         )
 
     def _record_backward(self, gradient: torch.Tensor) -> None:
-        self._has_trained_experts = True
         self._update.record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
+        self._connect_trained_marker()
+
+    @run_eagerly
+    def _schedule_training_check(self, gradient: torch.Tensor) -> None:
+        """A process with trainable experts connects its marker before its first backward step."""
+        if (now := time.monotonic()) >= self._next_training_check_time:
+            self._next_training_check_time = now + _TRAINING_CHECK_INTERVAL
+            torch.autograd.Variable._execution_engine.queue_callback(self._copy_trained_marker)
+
+    @run_eagerly
+    def _copy_trained_marker(self) -> None:
+        """The marker of a process that trains its experts ends with that process."""
+        # An exception after the last backward step would fail the pass on this process alone.
+        with contextlib.suppress(Error):
+            if self._peers.has_trained_process():
+                self._connect_trained_marker()
+
+    def _connect_trained_marker(self) -> None:
+        self._has_trained_experts = True
         if self._trained_model_id is not None:
             self._cleanup.callback(self._connect_marker(self._trained_model_id).close, wait=False)
             self._trained_model_id = None
@@ -450,6 +479,8 @@ class ExpertParallelism:
         if self._pass_modules[:1] == [module]:
             self._pass_modules = []
             self._passes.end_pass()
+            if module is not self.model:  # The model's own hook does not follow.
+                self._synchronize()
 
     @run_eagerly
     def _synchronize(self, *hook_arguments: object) -> None:
@@ -502,7 +533,7 @@ def parallelize(
         checkpoint, model = model, load_model_without_experts(model)
         # Transformers loads the directory's adapter too, and does not merge it.
         for name, module in find_experts_modules(model).items():
-            check_adapters(model, name, module, merged_adapters=())
+            check_adapters(model, name, module, merged_adapters={})
     modules = find_experts_modules(model)
     if not modules or hasattr(model, "expert_parallelism"):
         raise InvalidArgument(
