@@ -86,7 +86,10 @@ void ClientSessions::RecordActivity(ConnectionId connection) {
   const auto session = sessions_.find(connection);
   if (session == sessions_.end()) return;
   session->second.activity_time = now_;
-  is_changed_ |= std::exchange(session->second.is_silent, false);
+  if (!std::exchange(session->second.is_silent, false)) return;
+  is_changed_ = true;
+  // Tokens can arrive before the next Poll.
+  if (connection == worker_) exchange_.SetWorkerPaused(false);
 }
 
 CallTracker::Caller ClientSessions::GetCaller(ConnectionId connection) const {

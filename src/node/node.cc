@@ -170,6 +170,7 @@ void Node::PollLinks() {
       parts_->control.HandleLinkSilent(port);
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
     }
+    if (monitor.TakeRateProbe(port)) SendPadding(port, LinkMonitor::kSampleBytes);
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
       if ((due_mtu_probes_[port] && IsNeighborOnOtherHost(state, port)) ||
           (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(state, port) &&

@@ -213,8 +213,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   // Returns the bytes received on links.
   std::size_t DeliverInput() {
-    const std::size_t link_bytes = links_.Receive(poll_set_);
+    // A resumed worker's heartbeat must precede the tokens that would otherwise be refused.
     has_client_backlog_ = clients_.Receive(poll_set_, *this);
+    const std::size_t link_bytes = links_.Receive(poll_set_);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
         node_.HandleStoreResponse(response, ReadClock());

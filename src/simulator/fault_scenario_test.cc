@@ -662,6 +662,48 @@ TEST_P(FaultScenarioTest, ProbesHeldDownLinkBetweenHostsEveryTwoSeconds) {
   EXPECT_EQ(byte_count / LinkMonitor::kMtuProbeBytes, 3);
 }
 
+// The machine reads the worker's heartbeat and a token in one round of its event loop.
+TEST_P(FaultScenarioTest, UsesWorkerThatHasResumedDuringItsMachinesPause) {
+  RandomSetup setup = MakeSetup(ExpertMode::kClient);
+  setup.config.placement = {std::vector<ExpertId>(std::size_t{2} * kMachineCount, kNoExpert)};
+  for (const ExpertId expert : {0, 1}) setup.config.placement[0][2 * kRank + expert] = expert;
+  setup.max_token_count = 64;
+  setup.processes.push_back({{kRank}, std::nullopt, true});
+  AddJob(setup, {{kRank - 1}}, {.max_think_time = 20ms});
+  StartRun(std::move(setup));
+  GetClient(kRankSlot).SetPaused(true);
+  scheduler_.RunFor(2s);
+  GetClient(kOtherSlot).SetPaused(true);
+  scheduler_.RunFor(100ms);
+  GetCluster().SetPaused(kRank, true);
+  GetClient(kRankSlot).SetPaused(false);
+  scheduler_.RunFor(300ms);
+  const std::size_t step = GetSteps().size();
+  GetClient(kOtherSlot).SetPaused(false);
+  scheduler_.RunFor(50ms);
+  GetCluster().SetPaused(kRank, false);
+  RunSteps(2);
+  EXPECT_EQ(GetSteps()[step].outcome.totals.refused_count, 0U);
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, MeasuresIdleDirectionOfALinkWhoseOtherDirectionIsSlow) {
+  RandomSetup setup = MakeStorageSetup();
+  setup.config.link_bytes_per_second = 1e7;
+  StartRun(std::move(setup));
+  for (const std::size_t slot : {kRankSlot, kOtherSlot}) GetClient(slot).SetPaused(true);
+  scheduler_.RunFor(5s);
+  const LinkId link = MakeLinkId(kRank, 0);
+  const std::array links{link, setup_.config.topology.GetReverseLink(link)};
+  const auto is_degraded = [&](LinkId id) {
+    return GetCluster().FindProcess(GetSender(id))->GetLinkMonitor().GetCapacity(GetPort(id)) < 1;
+  };
+  for (const LinkId id : links) GetCluster().GetNetwork().SetFraction(id, 0.1);
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return std::ranges::any_of(links, is_degraded); }, 60s));
+  scheduler_.RunFor(20ms);
+  EXPECT_TRUE(std::ranges::all_of(links, is_degraded));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
 
 }  // namespace

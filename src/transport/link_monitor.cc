@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace hulmesh {
 namespace {
@@ -113,6 +114,16 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   }
 }
 
+void LinkMonitor::SetInboundCapacity(Port port, float capacity) {
+  Link& link = links_[port];
+  link.is_rate_probe_due |= capacity < 1 && link.inbound_capacity == 1;
+  link.inbound_capacity = capacity;
+}
+
+bool LinkMonitor::TakeRateProbe(Port port) {
+  return std::exchange(links_[port].is_rate_probe_due, false) && links_[port].session != 0;
+}
+
 Duration LinkMonitor::GetSchedulingAllowance() const {
   return kSchedulingDelayFactor *
          std::max(Duration{}, scheduling_delay_.Get() - kNormalSchedulingDelay);
@@ -180,6 +191,7 @@ Time LinkMonitor::GetNextDeadline() const {
   for (Port port = 0; port < kPortCount; ++port) {
     const Link& link = links_[port];
     if (link.session == 0) continue;
+    if (link.is_rate_probe_due) return {};
     deadline = std::min(
         {deadline, link.GetHeartbeatDeadline(), GetSuspicionDeadline(link),
          link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});

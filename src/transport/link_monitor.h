@@ -45,7 +45,7 @@ class LinkMonitor {
   // Returns the time that a silence timeout adds for those delays.
   [[nodiscard]] Duration GetSchedulingAllowance() const;
   // Takes the neighbor's measurement; a slow link needs longer for one record.
-  void SetInboundCapacity(Port port, float capacity) { links_[port].inbound_capacity = capacity; }
+  void SetInboundCapacity(Port port, float capacity);
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
@@ -80,6 +80,9 @@ class LinkMonitor {
   }
   // Returns true, once, when a heartbeat or a probe is due.
   [[nodiscard]] bool TakeHeartbeat(Port port, Time now);
+  // Returns true, once, after the inbound direction has become degraded. Traffic then avoids both
+  // directions, so it would not measure the outbound one.
+  [[nodiscard]] bool TakeRateProbe(Port port);
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
@@ -124,6 +127,7 @@ class LinkMonitor {
     InterfaceCounters sample_start;
     float capacity = 1;
     float inbound_capacity = 1;
+    bool is_rate_probe_due = false;
   };
 
   [[nodiscard]] Time GetSuspicionDeadline(const Link& link) const;
