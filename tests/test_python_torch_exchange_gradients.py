@@ -284,8 +284,10 @@ def test_selected_parameter_with_hooks_gets_its_gradient(cluster, selects_rows):
         loss.backward(inputs=[experts.weights, *batch[:selects_rows]], retain_graph=True)
         assert_is_close(experts.weights.grad, 2 * compute_plain_gradients()[1])
         assert hook.call_count == 1
-        with pytest.raises(hulmesh.Error, match="has a hook"):
-            torch.autograd.grad(loss, [batch[0], experts.weights], allow_unused=True)
+        experts.zero_grad()
+        gradients = torch.autograd.grad(loss, [experts.weights, *batch[:selects_rows]])
+    assert_is_close(gradients[0], 2 * compute_plain_gradients()[1])
+    assert experts.weights.grad is None and hook.call_count == 1
 
 
 def test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration(cluster):
@@ -587,6 +589,30 @@ def test_unused_mask_behind_a_reentrant_checkpoint_changes_no_gradient(cluster, 
     assert_is_close(batch[0].grad, compute_plain_gradients()[0])
     assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
     assert run_with_checkpoint(torch.neg, batch[0]).grad_fn.name() == "CheckpointFunctionBackward"
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
+@pytest.mark.xfail(reason="CN80: the graph is hidden", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.parametrize("kind", ["other_library", "transform"])
+def test_backward_through_numpy_dropout_behind_an_unconverted_checkpoint_raises(cluster, kind):
+    class OtherCheckpoint(torch.utils.checkpoint.CheckpointFunction):
+        pass
+
+    def add_adapter(rows):
+        factor = torch.func.grad(torch.sin)(torch.zeros(())) if kind == "transform" else 1
+        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
+        return (rows + rows * mask * factor * adapter).bfloat16()
+
+    def run_expert(layer, expert, rows):
+        if kind == "transform":
+            return run_with_checkpoint(add_adapter, rows)
+        return OtherCheckpoint.apply(add_adapter, True, rows)
+
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
 
 
 class MaskedProduct(torch.autograd.Function):

@@ -18,7 +18,7 @@ If the caller has selected inputs, it runs `autograd.grad` and returns the resul
 
 ## Cost
 
-A parameter with a hook cannot be selected in `autograd.grad`, since autograd would call the hook a second time (CN91).
+The caller's pass reaches the parameters' hooks too (CN91, CN98).
 
 ## Test
 

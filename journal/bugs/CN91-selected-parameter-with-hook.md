@@ -14,7 +14,7 @@ Since CN19, an empty tensor stood for such a parameter among the inputs of the c
 
 ## Fix
 
-The parameter is an input like the others. The backward function asks autograd whether the caller has selected it, and accumulates its gradient. `autograd.grad` raises for it.
+The parameter is an input like the others. The backward function asks autograd whether the caller has selected it, and accumulates its gradient.
 Autograd calls the hooks of an input even without a gradient, so they are wrapped to skip that call.
 
 ## Failed attempts
@@ -27,7 +27,7 @@ The hooks were first wrapped before the expert calls, which missed one that the 
 
 ## Cost
 
-The hooks of such a parameter stay wrapped.
+The hooks of such a parameter are wrapped during the backward pass (CN98).
 
 ## Test
 

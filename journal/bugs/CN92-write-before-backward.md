@@ -22,6 +22,9 @@ An error for a changed version stopped programs with correct gradients, and was 
 
 An error only if a checksum has changed too still stopped two: an embedding with `max_norm` and two micro-batches, and a hook that updates one parameter with a slice for each layer. Both change elements that the pending gradient does not depend on.
 
+Two more were rejected without being built. A comparison of the repeated outputs with those of the forward pass would stop a program that writes an output bias, whose gradients are correct.
+Restoring the old values needs a copy of the experts for each pending call, and other steps would be served with them meanwhile.
+
 ## Cost
 
 Those programs get the warning too. A write through `.data`, to a frozen parameter, or before that read gives none.

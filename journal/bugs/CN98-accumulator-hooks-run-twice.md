@@ -16,8 +16,16 @@ Since CN19, the experts' parameters are inputs of the call. The nested backward 
 
 The backward function returns their gradients to the caller's pass, where that is equivalent.
 
-It is not for a parameter with a tensor hook, which `autograd.grad` would run too, nor for experts with a custom or compiled backward function, which may accumulate by itself. Those cases are open.
-The accumulator hooks of an expert without tokens also still run, with no gradient. Also open is `register_multi_grad_hook` with `backward(inputs=...)`, which raises. CN19's fix stays, since without it selected experts silently get no gradient.
+It is not with a tensor hook, or with a custom backward function, which may read `grad`. Those keep the nested pass, and the caller's pass skips the parameter's Python hooks if it has no gradient, as it does for an expert without tokens.
+A multi-gradient hook counts such calls, so only its callback is skipped.
+
+The C++ hooks of `DistributedDataParallel` cannot be skipped, so a call within its forward pass always returns the gradients.
+
+## What remains
+
+Without `static_graph=True`, it raises with a reentrant checkpoint. One within the expert rejects `autograd.grad`. One around the call repeats it outside that forward pass, so an expert that keeps the nested pass runs the hooks twice.
+
+Compiled autograd reads the hooks before they are wrapped, so it skips none.
 
 ## Failed attempts
 
@@ -25,8 +33,9 @@ The first form accumulated the gradient of a parameter with a post-accumulate ho
 
 ## Cost
 
-One more traversal of the experts' graph in each backward pass.
+One more traversal of the experts' graph in each backward pass, and a wrapper around each hook during it. Not run on a GPU.
+A multi-gradient hook whose tensors get their gradients in different nested passes runs once for each. One of an expert without tokens does not run if all its gradients are `None`.
 
 ## Test
 
-`tests/test_python_torch_accumulator_hooks.py`, with expected failures for a tensor hook and the multi-gradient hook.
+`tests/test_python_torch_accumulator_hooks.py`. `test_distributed_data_parallel_may_contain_the_experts` and `test_hook_runs_once_under_compiled_autograd` have the expected failures.

@@ -1,4 +1,4 @@
-# CN99: two kinds of offloading fail with the backward pass of `exchange` (open)
+# CN99: two kinds of offloading fail with the backward pass of `exchange`
 
 ## Found by
 
@@ -10,13 +10,19 @@ A backward pass within `save_on_cpu` never freed activations of CPU experts. An 
 
 ## Cause
 
-Both causes are from reading the code. `save_on_cpu` keeps a CPU output itself, so a graph has a cycle until its backward pass, which the two calls of CN80 never get.
+`save_on_cpu` keeps a CPU output itself, so a graph has a cycle until its backward pass, which the two calls of CN80 never get.
 Since CN19, the caller's graph holds an accumulator with the placeholder's shape.
 
 ## Fix
 
-Not attempted. Those two fixes stay, since their bugs gave wrong gradients with no error. The calls of CN80 could run under hooks that detach, but `torch.func.grad` in an expert rejects any such hooks.
+While Hulmesh calls an expert with gradients, the active pack hook and that of a `save_on_cpu` within the expert get detached tensors. No hook is added otherwise, since `torch.func.grad` would reject it.
+
+The call keeps the accumulators from its search for parameters, which have the real shapes.
+
+## Cost
+
+The first call with gradients wraps `save_on_cpu.__enter__`. The leak remains with a version of PyTorch that does not expose its active hooks.
 
 ## Test
 
-The last two tests of `tests/test_python_torch_accumulator_hooks.py` are expected failures.
+The last two tests of `tests/test_python_torch_accumulator_hooks.py`.

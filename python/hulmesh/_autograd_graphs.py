@@ -23,8 +23,12 @@ def list_nodes(output: torch.Tensor, excluded_nodes: Container[Any] = ()) -> lis
     return nodes
 
 
+def list_accumulators(nodes: Iterable[Any]) -> list[Any]:
+    return [node for node in nodes if isinstance(node, torch._C._functions.AccumulateGrad)]
+
+
 def list_leaves(nodes: Iterable[Any]) -> list[torch.Tensor]:
-    return [node.variable for node in nodes if hasattr(node, "variable")]
+    return [node.variable for node in list_accumulators(nodes)]
 
 
 @functools.lru_cache

@@ -17,6 +17,7 @@ from hulmesh._gradients import Tensors
 from hulmesh._parameter_inputs import ParameterInputs
 from hulmesh._random_experts import is_random
 from hulmesh._row_keys import make_row_keys
+from hulmesh._saved_tensors import detach_saved_tensors
 from hulmesh._torch_support import needs_gradient
 from hulmesh.errors import Error, RankLost
 from hulmesh.results import RankResult, ReceivedTokens
@@ -213,6 +214,7 @@ def run_experts(
     return terms.mul_(received.topk_weights[rows, slots, None]).bfloat16()
 
 
+@detach_saved_tensors()
 def _run_deterministic_experts(
     function: "BatchedExpertFunction", layer: int, received: ReceivedTokens, device: Any
 ) -> torch.Tensor:
@@ -286,7 +288,6 @@ def _record_exchange(
                     )
                     for rank in client.ranks
                 }
-                parameters.select_parameters()
             except Exception as error:
                 handle.cancel()
                 client.reject_step(f"the backward pass failed: {error}", label=_BACKWARD_LABEL)
@@ -299,13 +300,7 @@ def _record_exchange(
         for rank in (each for each in client.ranks if len(terms[each]) > 0):
             received = handle[rank]
             nodes += list_nodes(terms[rank], {received.x.grad_fn, received.topk_weights.grad_fn})
-        has_selected_inputs = not torch.autograd._is_checkpoint_valid()
-        if has_selected_inputs or parameters.can_return_gradients(nodes):
-            return parameters.compute_selected_gradients(
-                outputs, gradients, leaves, retain_graph=has_selected_inputs
-            )
-        torch.autograd.backward(outputs, gradients)
-        return [each.grad for each in leaves] + [None] * len(parameters.inputs)
+        return parameters.compute_gradients(outputs, gradients, leaves, nodes)
 
     outputs = _gradients.record_call(
         rows_and_weights + parameters.inputs,
@@ -313,4 +308,5 @@ def _record_exchange(
         run_backward,
         rows_and_weights,
     )
+    parameters.read_accumulators(outputs[0])
     _replace_outputs(results, dict(zip(client.ranks, outputs, strict=True)))

@@ -1,64 +1,64 @@
 """Makes the experts' parameters autograd inputs of an exchange."""
 
-import functools
+import inspect
+import traceback
 import warnings
 from typing import Any
 
 import torch
-from torch.autograd.graph import get_gradient_edge
 
-from hulmesh._autograd_graphs import list_leaves
+from hulmesh._autograd_graphs import list_accumulators, list_leaves
+from hulmesh._gradient_hooks import require_hooks, skip_hooks_without_gradient, skip_tensor_hooks
 from hulmesh._gradients import Tensors, make_link
-from hulmesh.errors import Error
-
-_HAS_GRADIENT_KEY = "hulmesh_has_gradient"  # In the metadata of a parameter's autograd node.
 
 
-def _has_hooks(parameter: torch.Tensor) -> bool:
-    return bool(parameter._backward_hooks or parameter._post_accumulate_grad_hooks)
+def _has_reducer_hooks(parameters: Tensors) -> bool:
+    """Returns whether a running DistributedDataParallel permits one accumulation per pass only."""
+    module = torch.nn.parallel.DistributedDataParallel._get_active_ddp_module()
+    return (
+        module is not None
+        and not module.static_graph
+        and not set(parameters).isdisjoint(module._module_parameters)
+    )
 
 
-def _list_types(tensors: Tensors) -> list[tuple[torch.dtype, torch.device]]:
-    return [(each.dtype, each.device) for each in tensors]
+def _has_placeholder(accumulator: Any) -> bool:
+    """Returns whether the parameter's `data` has changed its shape since the expert call."""
+    shape = list(accumulator.variable.shape)
+    return any(list(each.shape) != shape for each in getattr(accumulator, "_input_metadata", ()))
 
 
-def _wrap_hook(hook: Any, takes_parameter: bool) -> Any:
-    @functools.wraps(hook)
-    def call_hook(tensor: Any) -> Any:
-        has_gradient = tensor is not None
-        if takes_parameter:
-            if not tensor.requires_grad:  # Frozen since the forward pass.
-                return None
-            has_gradient = get_gradient_edge(tensor).node.metadata.get(_HAS_GRADIENT_KEY, True)
-        return hook(tensor) if has_gradient else None
+def _find_backward_inputs() -> set[torch.Tensor]:
+    """Returns the `inputs` of the running `backward`, even those outside its graph.
 
-    vars(call_hook)["requires_gradient"] = True
-    return call_hook
-
-
-def _skip_hooks_without_gradient(parameter: torch.Tensor) -> None:
-    """Autograd calls the hooks of an input even if a backward function returns None for it."""
-    node = get_gradient_edge(parameter).node
-    metadata = node.metadata
-    if _HAS_GRADIENT_KEY not in metadata:
-        metadata[_HAS_GRADIENT_KEY] = True
-        node.register_prehook(
-            lambda gradients: metadata.update({_HAS_GRADIENT_KEY: gradients[0] is not None})
-        )
-    for table in (parameter._backward_hooks or {}, parameter._post_accumulate_grad_hooks or {}):
-        for key, hook in list(table.items()):
-            if "requires_gradient" not in getattr(hook, "__dict__", ()):
-                table[key] = _wrap_hook(hook, table is parameter._post_accumulate_grad_hooks)
+    Autograd has no query for these, so they come from the call stack.
+    """
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        if frame.f_code.co_name == "_engine_run_backward":
+            variables = frame.f_locals
+            if variables.get("kwargs", {}).get("accumulate_grad") and len(variables["args"]) > 3:
+                return set(filter(torch.is_tensor, variables["args"][3]))
+            break
+    return set()
 
 
 class ParameterInputs:
     """For a result of `find_expert_parameters`. An empty tensor stands for unknown parameters."""
 
-    def __init__(self, parameters: Tensors | None) -> None:
-        self.inputs = [make_link().requires_grad_()] if parameters is None else parameters
+    def __init__(self, accumulators: list[Any] | None) -> None:
+        self.inputs = (
+            [make_link().requires_grad_()] if accumulators is None else list_leaves(accumulators)
+        )
+        # Without a reference, autograd would create new ones, with the shape of a placeholder.
+        self._accumulators = accumulators or []
+        self._has_placeholders = any(map(_has_placeholder, self._accumulators))
+        self._has_reducer_hooks = _has_reducer_hooks(self.inputs)
         self._versions = [(each, each._version) for each in self.inputs if not each.is_inference()]
-        self._input_types = _list_types(self.inputs)  # Autograd casts returned gradients to them.
-        self._selected: Tensors = []  # Those that the running backward pass differentiates.
+
+    def read_accumulators(self, output: torch.Tensor) -> None:
+        """`output` is from the recorded call, whose last inputs are `inputs`."""
+        nodes = [node for node, _ in getattr(output.grad_fn, "next_functions", ())]
+        self._accumulators = list_accumulators(nodes[len(nodes) - len(self.inputs) :])
 
     def check_versions(self) -> None:
         for parameter, version in self._versions:
@@ -72,50 +72,64 @@ class ParameterInputs:
                     stacklevel=1,
                 )
 
-    def select_parameters(self) -> None:
-        """Must follow the calls of the expert function, which may register hooks."""
-        self._selected = []
-        for parameter in (each for each in self.inputs if each.requires_grad):
-            if _has_hooks(parameter):
-                _skip_hooks_without_gradient(parameter)
-                try:
-                    if not torch._C._will_engine_execute_node(get_gradient_edge(parameter).node):
-                        continue
-                except RuntimeError:
-                    raise Error(
-                        "torch.autograd.grad cannot select an expert's parameter that has a hook; "
-                        "use backward"
-                    ) from None
-            self._selected.append(parameter)
-
-    def can_return_gradients(self, nodes: list[Any]) -> bool:
-        """Returns whether `autograd.grad` is equivalent to `backward` for the experts' `nodes`.
-
-        After a nested `backward`, the caller's pass runs the hooks of each gradient accumulator a
-        second time, such as those of DistributedDataParallel.
-        """
-        return (
-            not any(isinstance(each, torch.autograd.function.BackwardCFunction) for each in nodes)
-            and not any(each._backward_hooks for each in self._selected)
-            and set(list_leaves(nodes)) <= set(self._selected)
-            and _list_types(self.inputs) == self._input_types
-        )
-
-    def compute_selected_gradients(
-        self, outputs: Tensors, gradients: Tensors, leaves: Tensors, retain_graph: bool
+    def compute_gradients(
+        self, outputs: Tensors, gradients: Tensors, leaves: Tensors, expert_nodes: list[Any]
     ) -> list[torch.Tensor | None]:
-        """Returns those of `leaves` and `inputs`, but accumulates one that has passed its hooks."""
-        targets = leaves + self._selected
-        values = torch.autograd.grad(
-            outputs, targets, gradients, allow_unused=True, retain_graph=retain_graph
+        """Returns those of `leaves` and `inputs`, with None for one that it has accumulated."""
+        is_selective = not torch.autograd._is_checkpoint_valid()
+        parameters, is_captured = list(dict.fromkeys(list_leaves(expert_nodes))), False
+        if is_selective:
+            selected, is_captured = self._select_parameters()
+            parameters = [each for each in parameters if each in selected]
+        needs_nested_accumulation = (
+            self._has_placeholders
+            or any(each._backward_hooks for each in parameters)
+            or not (is_selective or self._has_only_known_nodes(expert_nodes))
         )
-        results = {}
-        for target, gradient in zip(targets, values, strict=True):
-            if gradient is not None and target._backward_hooks:
-                node = get_gradient_edge(target).node
-                if _HAS_GRADIENT_KEY in node.metadata:  # A direct call runs no prehook.
-                    node.metadata[_HAS_GRADIENT_KEY] = True
-                node(gradient)
+        targets = leaves + parameters
+        # The caller's pass runs each accumulator again, and a reducer's hook cannot be skipped.
+        if needs_nested_accumulation and not is_captured and not self._has_reducer_hooks:
+            inputs = targets if is_selective else None
+            torch.autograd.backward(outputs, gradients, retain_graph=is_selective, inputs=inputs)
+            results = {each: each.grad for each in leaves}
+            pending_nodes = set()
+        else:
+            with skip_tensor_hooks(outputs[0], parameters):
+                values = torch.autograd.grad(
+                    outputs, targets, gradients, retain_graph=is_selective, allow_unused=True
+                )
+            results = dict(zip(targets, values, strict=True))
+            pending_nodes = set(expert_nodes)
+        input_gradients = [results.pop(each, None) for each in leaves + self.inputs]
+        # The row of zeros has not reached the remaining parameters.
+        if remaining := {each: value for each, value in results.items() if value is not None}:
+            with torch.enable_grad():  # A multi-gradient hook does not count the root of a pass.
+                roots = [each.clone() for each in remaining]
+            torch.autograd.backward(roots, list(remaining.values()))
+        for accumulator in self._accumulators:
+            if accumulator in pending_nodes:
+                require_hooks(accumulator)
             else:
-                results[id(target)] = gradient
-        return [results.get(id(each)) for each in leaves + self.inputs]
+                skip_hooks_without_gradient(accumulator)
+        return input_gradients
+
+    def _select_parameters(self) -> tuple[set[torch.Tensor], bool]:
+        """Returns those that the caller has selected, and whether it uses `autograd.grad`."""
+        selected, is_captured = _find_backward_inputs(), False
+        for accumulator in self._accumulators:
+            try:
+                is_selected = torch._C._will_engine_execute_node(accumulator)
+            except RuntimeError:  # For an input of `autograd.grad`.
+                is_selected = is_captured = True
+            if is_selected:
+                selected.add(accumulator.variable)
+        return selected, is_captured
+
+    def _has_only_known_nodes(self, nodes: list[Any]) -> bool:
+        """A custom backward function may read a parameter's `grad`, or reject `autograd.grad`.
+
+        A parameter gets a new accumulator when its dtype or device changes.
+        """
+        return set(list_accumulators(nodes)) <= set(self._accumulators) and not any(
+            isinstance(each, torch.autograd.function.BackwardCFunction) for each in nodes
+        )

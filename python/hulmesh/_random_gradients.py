@@ -1,14 +1,14 @@
 """Detects an expert function whose gradient is random, whatever generates its random numbers."""
 
 import contextlib
-import functools
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import torch
 
 from hulmesh._autograd_graphs import fingerprint_nodes, list_leaves, list_nodes
+from hulmesh._gradient_hooks import skip_tensor_hooks
 from hulmesh._reentrant_checkpoints import convert_reentrant_checkpoints, has_reentrant_checkpoint
 
 RowFunction: TypeAlias = Callable[[torch.Tensor], torch.Tensor]
@@ -33,27 +33,6 @@ def _select_probe_scale(nodes: list[Any]) -> float:
     return 1 if has_float16 and not has_custom_backward else _PROBE_SCALE
 
 
-@contextlib.contextmanager
-def _skip_hooks(outputs: torch.Tensor, leaves: list[torch.Tensor]) -> Iterator[None]:
-    """Skips the hooks of `leaves` in a backward pass of `outputs`, but not in another thread's."""
-    task_ids: set[int] = set()
-    outputs.register_hook(lambda gradient: task_ids.add(torch._C._current_graph_task_id()))
-
-    def call_hook(hook: Any, gradient: torch.Tensor) -> Any:
-        return None if torch._C._current_graph_task_id() in task_ids else hook(gradient)
-
-    tables = [each._backward_hooks for each in leaves if each._backward_hooks]
-    entries = [(table, key, hook) for table in tables for key, hook in table.items()]
-    try:
-        for table, key, hook in entries:
-            table[key] = functools.partial(call_hook, hook)
-        yield
-    finally:
-        for table, key, hook in entries:
-            if key in table:
-                table[key] = hook
-
-
 def _compute_probe_gradients(
     outputs: torch.Tensor, inputs: list[torch.Tensor], earlier_nodes: set[Any]
 ) -> list[torch.Tensor]:
@@ -61,7 +40,7 @@ def _compute_probe_gradients(
     scale = _select_probe_scale(nodes)
     generator = torch.Generator().manual_seed(0)
     probe = torch.randn(outputs.shape, generator=generator, dtype=torch.float32, device="cpu")
-    with _skip_hooks(outputs, inputs):
+    with skip_tensor_hooks(outputs, inputs):
         gradients = torch.autograd.grad(
             outputs,
             inputs,
