@@ -32,12 +32,15 @@ for name in a b c; do "$@" --state-dir=$name --host=$name --no-wait; done
 for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
 "$1" status --json --state-dir=a >status.json
 """
-# The quorum then needs new connections of member 0, which keeps running.
+# etcd closes a connection that is silent for 5 s, so the quorum then needs new ones.
 RUNNING_SOURCE_CHANGE_SCRIPT = f"""
 {START_SCRIPT}
 {ROUTE_CHANGE_SCRIPT}
-for name in b c; do "$1" down --state-dir=$name; done
-"$@" --state-dir=b --host=b --timeout=60
+"$1" fault pause --state-dir=b --etcd-member=1
+"$1" down --state-dir=c
+sleep 7
+"$1" fault resume --state-dir=b --etcd-member=1
+timeout 90 sh -c 'until "$0" status --state-dir=a | grep -q "2 of 3 in epoch"; do :; done' "$1"
 """
 
 
@@ -59,6 +62,7 @@ def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp
         "--torus=1x1x3",
         "--experts=8",
         "--hidden=32",
+        "--allow-faults",
         "--host-file=hosts",
         "--credentials=keys",
     ]
