@@ -1,5 +1,6 @@
 """A replacement takes effect although hosts cannot read or save its record."""
 
+import base64
 import contextlib
 import fcntl
 import shutil
@@ -42,6 +43,18 @@ def block_deployment_updates(hosts, names):
         yield
 
 
+def restart_spare_without_fences(hosts):
+    """Deletes the keys that version 0.3.0 does not write, and runs the spare until it adds one."""
+    request = {
+        "key": base64.b64encode(b"hulmesh/deployment/replaced/").decode(),
+        "range_end": base64.b64encode(b"hulmesh/deployment/replaced0").decode(),
+    }
+    assert "deleted" in hosts.post_to_etcd(0, "kv/deleterange", request)
+    hosts.run("spare", "up", "--no-wait")
+    wait_until(lambda: "kvs" in hosts.post_to_etcd(0, "kv/range", request))
+    hosts.run("spare", "down")
+
+
 def run_unavailable_step(hosts):
     """Returns the error message of a step on host d."""
     with (
@@ -52,9 +65,31 @@ def run_unavailable_step(hosts):
     return str(error.value)
 
 
-@pytest.mark.parametrize("outdated_hosts", ["de", "abcde"])
-def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(create_hosts, outdated_hosts):
+@pytest.mark.parametrize(
+    ("outdated_hosts", "lacks_fence", "replaces_spare"),
+    [
+        ("de", False, False),
+        ("abcde", False, False),
+        ("abcde", True, False),
+        pytest.param(
+            "abcde",
+            True,
+            True,
+            marks=pytest.mark.xfail(reason="OP122", raises=pytest.fail.Exception),
+        ),
+    ],
+)
+def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(
+    create_hosts, outdated_hosts, lacks_fence, replaces_spare
+):
     hosts = start_ring(create_hosts)
+    if replaces_spare:
+        hosts.run("d", "down", "--remove")
+        hosts.change_address("d")
+        hosts.start("d")
+        ips = list(hosts.addresses.values())
+        wait_until(lambda: all(hosts.read_deployment(name)["host_ips"] == ips for name in "abce"))
+        wait_until(lambda: not hosts.read_deployment("d")["has_unchecked_settings"])
     hosts.run("d", "down")
     wait_until_member_count(hosts, 4)
     with block_deployment_updates(hosts, outdated_hosts):
@@ -62,6 +97,8 @@ def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(create_hosts
         hosts.start("d", "--no-wait", directory_name="spare")
         wait_until(lambda: not hosts.read_deployment("spare")["has_unpublished_address"])
         hosts.run("spare", "down")
+        if lacks_fence:
+            restart_spare_without_fences(hosts)
         hosts.run("d", "fault", "restart", "--machine=3")
         wait_until(lambda: "accepts connections" not in run_unavailable_step(hosts))
         assert hosts.read_deployment("d")["successor_ip"] == ""

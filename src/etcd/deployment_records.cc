@@ -109,6 +109,20 @@ class DeploymentRecords {
         Replace(key, json::parse(entry.value));
     }
   }
+  // Releases before 0.4.0 fenced no address. Of those that a host has left, etcd has only the
+  // first.
+  void AddMissingFences() {
+    for (int host = 0; host < std::ssize(first_addresses_.ips); ++host) {
+      const std::string& ip = first_addresses_.ips[host];
+      const std::string key = MakeHostKey(host);
+      const std::string fence_key = MakeFenceKey(host, ip);
+      // A corrupt record without a checksum would fence the host's current address.
+      if (GetHostRecord(host).ip != ip && !entries_.contains(fence_key) &&
+          VerifyJsonRecord(key, entries_[key].value) == RecordIntegrity::kVerified) {
+        gateway_.WriteKeys({{fence_key, ""}}, {{key, entries_[key].revision}});
+      }
+    }
+  }
 
  private:
   EtcdGateway& gateway_;
@@ -286,6 +300,7 @@ void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterC
       PublishFirstAddresses(records, deployment);
       continue;
     }
+    records.AddMissingFences();
     const bool has_member_data = !ListLocalMembersWithData(state_directory, deployment).empty();
     ApplyRecords(records, deployment);
     // A new directory only assumes the hosts of the members, and the default has changed once.
