@@ -158,3 +158,40 @@ def test_spare_joins_after_a_recovery_that_loses_a_replacement(recovered_hosts, 
     hosts.start("d", "--timeout=30")
     hosts.run_step("d")
     hosts.assert_stored(*result)
+
+
+@pytest.fixture
+def keyless_hosts(create_hosts, tmp_path):
+    """The credentials name the hosts and lack the authority's key. Host b is down."""
+    hosts = create_hosts("--replicas=3", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd")
+    shutil.rmtree(tmp_path / "keys")
+    hosts.create_credentials("keys", "--host-file", tmp_path / "hosts")
+    (tmp_path / "keys/authority.key").rename(tmp_path / "authority.key")
+    hosts.start_all()
+    wait_until(lambda: not hosts.read_deployment("b")["has_unpublished_address"])
+    hosts.run("b", "down")
+    hosts.run_step()
+    return hosts
+
+
+def test_uncertified_spare_without_an_etcd_mark_replaces_nothing(keyless_hosts):
+    hosts = keyless_hosts
+    hosts.options |= {"b": "z=1", "c": "z=2"}
+    hosts.change_address("b")
+    process = hosts.start("b", "--timeout=20", directory_name="spare", check=False)
+    assert process.returncode == 1 and "authority.key is absent" in process.stderr
+    hosts.run("b", "up")
+    hosts.wait_until_healthy()
+
+
+def test_host_restarts_although_its_certificate_lacks_another_members_address(
+    keyless_hosts, tmp_path
+):
+    hosts = keyless_hosts
+    (tmp_path / "authority.key").rename(tmp_path / "keys/authority.key")
+    hosts.change_address("b")
+    hosts.start("b", directory_name="spare")
+    wait_until(lambda: hosts.addresses["b"] in hosts.read_deployment("a")["host_ips"])
+    hosts.run("a", "down")
+    hosts.run("a", "up")
+    hosts.run_step()

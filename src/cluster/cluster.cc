@@ -121,7 +121,7 @@ Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
     if (options.deployment)
       ApplyHostFile(state_directory, *options.deployment, is_stopped, deployment);
     if (is_stopped) ResolveHostAddresses(deployment);
-    ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListEtcdIps());
+    ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListLocalEtcdIps());
     if (options.deployment) {
       AnnounceHostWithHostFile(state_directory, config, *options.deployment, deployment);
     } else {

@@ -59,6 +59,11 @@ TcpAddress Deployment::GetNodeAddress(const ClusterConfig& config, MachineId mac
   return MakeAddress(GetHostIndex(config, machine), 2 * kEtcdMemberCount + machine);
 }
 
+std::vector<std::string> Deployment::ListLocalEtcdIps() const {
+  if (GetLocalEtcdMembers().empty()) return {};
+  return {GetLocalIp()};
+}
+
 PortAddresses Deployment::GetPortAddresses(const ClusterConfig& config, MachineId machine) const {
   const auto get_address = [&](LinkId link) {
     TcpAddress address = GetNodeAddress(config, GetSender(link));

@@ -69,6 +69,8 @@ struct Deployment {
   [[nodiscard]] std::string GetDnsName(int host_index) const;
   void SetAddress(int host_index, const std::string& ip, const std::string& dns_name);
   [[nodiscard]] std::vector<std::string> ListEtcdIps() const;
+  // Returns this host's address if it has a member, and otherwise none.
+  [[nodiscard]] std::vector<std::string> ListLocalEtcdIps() const;
   [[nodiscard]] bool IsLocalEtcdMember(int member) const {
     return etcd_host_indexes.at(member) == local_host_index;
   }

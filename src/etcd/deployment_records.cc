@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "commit/fence_keys.h"
+#include "deployment/credentials.h"
 #include "etcd/etcd_log_header.h"
 #include "etcd/etcd_membership.h"
 #include "etcd/predecessor_probe.h"
@@ -158,6 +159,13 @@ void RequireStoppedPredecessor(const ClusterConfig& config, const Deployment& de
           deployment.GetHostName(deployment.local_host_index), ip, deployment.GetLocalIp());
 }
 
+// Only the records tell whether this host has an etcd member; its host file may be outdated.
+void ValidateReplacement(const ClusterConfig& config, const Deployment& deployment,
+                         const EtcdGateway& gateway, const std::string& previous_ip) {
+  ValidateCredentials(gateway.GetCredentialsDirectory(), deployment.ListLocalEtcdIps());
+  RequireStoppedPredecessor(config, deployment, gateway, previous_ip);
+}
+
 void PublishFirstAddresses(DeploymentRecords& records, const Deployment& deployment) {
   FirstAddressesRecord record{.ips = deployment.host_ips};
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
@@ -247,7 +255,7 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
       deployment.successor_ip = record.ip;
       return true;
     }
-    RequireStoppedPredecessor(config, deployment, gateway, record.ip);
+    ValidateReplacement(config, deployment, gateway, record.ip);
     ReadClusterSettings(config, deployment, gateway);
   } else if (is_current && record.dns_name == deployment.GetDnsName(host)) {
     // The others may have applied a lost record, whose generation a new directory does not know.
@@ -280,7 +288,7 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
   ApplyRecords(records, deployment);
   const HostRecord record = records.GetHostRecord(deployment.local_host_index);
   if (record.generation == 0 || record.ip == deployment.GetLocalIp()) return cluster_config;
-  RequireStoppedPredecessor(config, deployment, gateway, record.ip);
+  ValidateReplacement(config, deployment, gateway, record.ip);
   const std::vector<std::string> keys = ListChangedSettings(config, cluster_config);
   Require(keys.empty(),
           "the cluster was started with other cluster flags, which differ in {}; give a spare "
