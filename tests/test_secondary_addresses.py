@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -32,15 +33,18 @@ for name in a b c; do "$@" --state-dir=$name --host=$name --no-wait; done
 for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
 "$1" status --json --state-dir=a >status.json
 """
-# etcd closes a connection that is silent for 5 s, so the quorum then needs new ones.
+# Succeeds once the peer port of member 0 presents a certificate with the new source address.
+CERTIFICATE_CHECK = """
+import socket, ssl
+context = ssl.create_default_context(cafile="keys/authority.crt")
+context.load_cert_chain("keys/cluster.crt", "keys/cluster.key")
+connection = socket.create_connection(("10.67.0.101", 12001), 30)
+context.wrap_socket(connection, server_hostname="10.67.0.2")
+"""
 RUNNING_SOURCE_CHANGE_SCRIPT = f"""
 {START_SCRIPT}
 {ROUTE_CHANGE_SCRIPT}
-"$1" fault pause --state-dir=b --etcd-member=1
-"$1" down --state-dir=c
-sleep 7
-"$1" fault resume --state-dir=b --etcd-member=1
-timeout 90 sh -c 'until "$0" status --state-dir=a | grep -q "2 of 3 in epoch"; do :; done' "$1"
+timeout 30 sh -c 'until "$@"; do sleep 1; done' sh '{sys.executable}' -c '{CERTIFICATE_CHECK}'
 """
 
 
@@ -62,7 +66,6 @@ def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp
         "--torus=1x1x3",
         "--experts=8",
         "--hidden=32",
-        "--allow-faults",
         "--host-file=hosts",
         "--credentials=keys",
     ]
