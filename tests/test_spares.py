@@ -130,6 +130,15 @@ def test_spare_is_refused_while_a_paused_node_or_a_member_remains(create_hosts, 
     assert process.returncode == 1 and f"host {name} still runs" in process.stderr
 
 
+def test_spare_is_refused_while_a_member_without_its_certificate_runs(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    (tmp_path / "c/etcd/2/identity.pem").unlink()
+    hosts.change_address("c")
+    process = hosts.start("c", "--timeout=5", directory_name="spare", check=False)
+    assert process.returncode == 1 and "host c still runs" in process.stderr
+
+
 def test_spare_is_refused_while_its_wired_predecessor_runs(create_hosts, tmp_path):
     hosts = create_hosts(a="z=0 etcd", b="z=1")
     hosts.flags = ("--topology=mesh:1x1x2", "--experts=8", "--hidden=32")

@@ -14,13 +14,13 @@ A host's DNS name returned to an earlier address, and another cluster with the s
 
 ## Fix
 
-An open port does not count if it proves to be unrelated. On a node's port, the reply to a link greeting must name the cluster's credentials; without a reply, the heartbeats' UDP port must be open too. On an etcd member's port, the TLS handshake must not fail.
+An open port does not count if it proves to be unrelated. On a node's port, the reply to a link greeting must name the cluster's credentials; without a reply, the heartbeats' UDP port must be open too. On an etcd member's port, a reply must be TLS with a certificate of the cluster's authority.
 
-Three listeners still count, since they look like a predecessor: a cluster with the same credentials, one that never answers on an etcd member's port, and one that never answers on a node's port if it has the UDP port or the cluster has a wiring file.
+Three listeners still count, since they look like a predecessor: a cluster with the same credentials, one that ignores or aborts the handshake on an etcd member's port, and one that never answers on a node's port if it has the UDP port or the cluster has a wiring file.
 
 ## Failed attempts
 
-Skipping the probe for a directory that has the record's generation was rejected: a copy of that directory could displace the running host. So was requiring a reply, which a paused predecessor does not give.
+Skipping the probe for a directory that has the record's generation was rejected: a copy of that directory could displace the running host. So was requiring a reply, which a paused predecessor does not give. The first fix took any failed TLS handshake as proof, and so missed a member that could not load its certificate.
 
 ## Cost
 

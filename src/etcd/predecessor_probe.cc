@@ -59,6 +59,7 @@ bool IsUnrelatedNodePort(const TcpAddress& address, std::span<const LinkKey> key
   return !is_wired && IsUdpPortClosed(address);
 }
 
+// A member that cannot load its certificate aborts the handshake, so that proves nothing.
 bool IsUnrelatedEtcdPort(const TcpAddress& address,
                          const std::filesystem::path& credentials_directory) {
   TlsStream stream(address, credentials_directory);
@@ -70,7 +71,7 @@ bool IsUnrelatedEtcdPort(const TcpAddress& address,
     });
     return false;
   } catch (const IoError&) {
-    return !stream.IsEstablished();
+    return stream.HasRejectedServer();
   }
 }
 

@@ -63,6 +63,10 @@ std::size_t TlsStream::CheckTransfer(int result) {
   const int error = SSL_get_error(session_.get(), result);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return 0;
   if (error == SSL_ERROR_SYSCALL) throw IoError(std::generic_category().message(error_number));
+  // The codes from SSL_AD_REASON_OFFSET are the server's alerts.
+  const int reason_code = ERR_GET_REASON(ERR_peek_last_error());
+  has_rejected_server_ = error == SSL_ERROR_SSL && reason_code < SSL_AD_REASON_OFFSET &&
+                         reason_code != SSL_R_UNEXPECTED_EOF_WHILE_READING;
   const char* const reason = ERR_reason_error_string(ERR_peek_last_error());
   throw IoError(reason != nullptr ? reason : "the server closed the connection");
 }

@@ -20,6 +20,8 @@ class TlsStream final : public ByteStream {
   [[nodiscard]] std::size_t Read(std::span<std::uint8_t> output) override;
   [[nodiscard]] std::size_t Write(ByteView bytes) override;
   [[nodiscard]] bool IsEstablished() const override { return is_established_; }
+  // Returns whether this end has rejected the server's certificate or messages.
+  [[nodiscard]] bool HasRejectedServer() const { return has_rejected_server_; }
 
  private:
   // Takes the result of SSL_read or SSL_write.
@@ -27,6 +29,7 @@ class TlsStream final : public ByteStream {
 
   LibraryPointer<SSL, SSL_free> session_;
   bool is_established_ = false;
+  bool has_rejected_server_ = false;
 };
 
 }  // namespace hulmesh
