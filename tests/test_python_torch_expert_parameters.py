@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 import hulmesh
+from python_support import wait_until
 from torch_support import spawn_ranks, torch
 from transformers_support import (
     assert_expert_gradients_are_plain,
@@ -71,6 +72,34 @@ def check_wrappers(rank):
 
 def test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_rejected():
     spawn_ranks(2, check_wrappers)
+
+
+def check_fsdp_after_drain(rank, checkpoint):
+    from torch.distributed.fsdp import FullyShardedDataParallel
+
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(checkpoint)
+    with model.expert_parallelism as parallelism:
+        options = {"device_id": torch.device("cpu"), "use_orig_params": True}
+        wrapper = FullyShardedDataParallel(
+            model, ignored_states=list_expert_parameters(model), **options
+        )
+        torch.distributed.barrier()
+        if rank == 1:
+            parallelism.client.apply_placement([[*range(8), *[-1] * 8]])
+            wait_until(lambda: not parallelism._experts.weights)
+        torch.distributed.barrier()
+        run_backward(wrapper, rank)
+        plain = create_model()
+        for each in range(2):
+            run_backward(plain, each)
+        assert_expert_gradients_are_plain(model, plain)
+
+
+def test_ignored_parameters_of_fsdp_do_not_prevent_training_after_a_move(tmp_path):
+    create_model().save_pretrained(tmp_path)
+    spawn_ranks(2, check_fsdp_after_drain, tmp_path)
 
 
 def check_distributed_optimizers(rank):

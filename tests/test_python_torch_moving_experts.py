@@ -138,6 +138,80 @@ def test_training_asks_for_a_new_optimizer_after_experts_have_moved(checkpoint):
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
+DRAINED_ROW = [*range(8), *[-1] * 8]
+
+
+def apply_row(rank, model, barrier, row):
+    barrier()
+    if rank == 0:
+        model.expert_parallelism.client.apply_placement([row])
+    expected = set(row[rank * len(row) // 2 :][: len(row) // 2]) - {-1}
+    wait_until(lambda: {key[1] for key in model.expert_parallelism._experts.weights} == expected)
+    wait_until(lambda: not model.expert_parallelism._guard._is_moving)
+    assert set(list_local_experts(model)) == expected
+    barrier()
+
+
+@pytest.mark.parametrize(
+    ("rows", "early_rank"),
+    [([range(8), DRAINED_ROW], 0), ([range(8), DRAINED_ROW], 1), ([DRAINED_ROW, SWAPPED_ROW], 1)],
+    ids=["receiver", "drained", "first_experts"],
+)
+def test_training_raises_if_one_optimizer_precedes_a_move(checkpoint, rows, early_rank):
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(model.parameters(), lr=100) if rank == early_rank else None
+        apply_row(rank, model, barrier, rows[1])
+        with pytest.raises(hulmesh.Error, match="create a new one"):
+            run_backward(model, rank)
+        optimizer = torch.optim.SGD(model.parameters(), lr=100)
+        run_backward(model, rank)
+        trained = [each for each in list_expert_parameters(model) if each.grad is not None]
+        old_values = [each.clone() for each in trained]
+        optimizer.step()
+        assert (trained or rank == 1) and not any(map(torch.equal, trained, old_values))
+
+    with start_model_cluster(row=rows[0]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_optimizer_without_experts_may_precede_a_move(checkpoint):
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(model.lm_head.parameters(), lr=100)
+        old_weight = model.lm_head.weight.clone()
+        apply_row(rank, model, barrier, DRAINED_ROW)
+        run_backward(model, rank)
+        optimizer.step()
+        assert not torch.equal(model.lm_head.weight, old_weight)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+@pytest.mark.parametrize("conversion", ["experts", "while_drained", "data", "data_while_drained"])
+def test_moved_experts_have_the_dtype_of_their_layer(checkpoint, conversion):
+    def convert_model(model):
+        if "data" not in conversion:
+            get_plain_experts(model, 1).float()
+        for name, parameter in model.named_parameters() if "data" in conversion else ():
+            if "1.mlp.experts" in name or "drained" in conversion:
+                parameter.data = parameter.data.float()
+
+    def check_rank(rank, model, barrier):
+        if "drained" not in conversion:
+            convert_model(model)
+        apply_row(rank, model, barrier, DRAINED_ROW)
+        if "drained" in conversion:
+            convert_model(model)
+        apply_row(rank, model, barrier, SWAPPED_ROW)
+        for (layer, _), weights in get_expert_parameters(model).items():
+            is_converted = layer == 1 or conversion == "data_while_drained"
+            expected = torch.float32 if is_converted else torch.bfloat16
+            assert {each.dtype for each in weights.values()} == {expected}
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
 def apply_placement_without_machines(cluster, row):
     """Machines 0 and 1 of 5 are down during the change."""
     for machine in range(2):

@@ -109,7 +109,7 @@ def update_with_zero_gradients(model, delay):
 
 
 def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
-    from hulmesh._updates import _find_optimized_ids
+    from hulmesh._updates import collect_optimized_ids
 
     is_searching, is_tuple_finished = threading.Event(), threading.Event()
 
@@ -120,7 +120,7 @@ def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
             return super().__iter__()
 
     def generate_search():
-        yield pool.submit(_find_optimized_ids)
+        yield pool.submit(collect_optimized_ids)
         assert is_searching.wait(60)
 
     parameter = torch.nn.UninitializedParameter()

@@ -26,15 +26,18 @@ def list_parameter_ids(optimizer: Any) -> list[int]:
     return [id(each) for group in groups for each in group["params"]]
 
 
-def _find_optimized_ids() -> set[int]:
-    """Returns the ids of all optimizers' parameters. PyTorch has no list of its optimizers, and no
-    hook for their construction."""
+def find_optimizers() -> list[Any]:
+    """PyTorch has no list of its optimizers, and no hook for their construction."""
     classes = [torch.optim.Optimizer]
     for each_class in classes:
         classes += each_class.__subclasses__()
     # `gc.get_objects` would also reference other threads' unfinished tuples, which then raise.
-    optimizers = (o for o in gc.get_referrers(*classes) if type(o) in classes)
-    return {each for optimizer in optimizers for each in list_parameter_ids(optimizer)}
+    return [each for each in gc.get_referrers(*classes) if type(each) in classes]
+
+
+def collect_optimized_ids() -> set[int]:
+    """Returns the ids of all optimizers' parameters."""
+    return {each for optimizer in find_optimizers() for each in list_parameter_ids(optimizer)}
 
 
 class PendingUpdate:
@@ -84,7 +87,7 @@ class PendingUpdate:
     def wait_for_update(self) -> None:
         if self._is_over.is_set():
             return
-        find_optimized_ids = functools.cache(_find_optimized_ids)
+        find_optimized_ids = functools.cache(collect_optimized_ids)
         while not self._is_suspended:
             seconds, poll_time = self._waited_seconds, time.monotonic()
             is_overdue = seconds > min(self._timeout, _UNCERTAIN_UPDATE_TIMEOUT)

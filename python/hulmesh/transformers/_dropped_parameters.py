@@ -1,6 +1,7 @@
 """The parameters of experts that have left a process, which the caller may still reference."""
 
 import gc
+import sys
 import weakref
 
 import torch
@@ -31,6 +32,10 @@ class _DroppedParameter:
 
     def is_referenced(self) -> bool:
         return self._data is not None
+
+    def remove_from_set(self, parameters: set[torch.Tensor]) -> None:
+        if (parameter := self._reference()) is not None:
+            parameters.discard(parameter)
 
     def is_written(self) -> bool:
         if (parameter := self._reference()) is not None:
@@ -66,12 +71,22 @@ class DroppedParameters:
     def check_references(self) -> None:
         """Raises if an optimizer may have parameters of experts that have moved."""
         if self._count_trainable_references():
+            self._remove_fsdp_references()
             gc.collect()
             if count := self._count_trainable_references():
                 raise Error(
                     f"experts have moved, and {count} of their old parameters are still "
                     "referenced; delete the optimizer and create a new one"
                 )
+
+    def _remove_fsdp_references(self) -> None:
+        """FullyShardedDataParallel keeps its ignored parameters, and cannot be created anew."""
+        if (module := sys.modules.get("torch.distributed.fsdp")) is None:
+            return
+        for wrapper in gc.get_referrers(module.FullyShardedDataParallel):
+            if type(wrapper) is module.FullyShardedDataParallel:
+                for entry in self._entries:
+                    entry.remove_from_set(vars(wrapper).get("_ignored_params", set()))
 
     def _count_trainable_references(self) -> int:
         return sum(each.is_trainable and each.is_referenced() for each in self._entries)

@@ -12,6 +12,7 @@ import torch
 
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.transformers._dropped_parameters import DroppedParameters, read_outer_rows
+from hulmesh.transformers._stale_optimizers import StaleOptimizerDetector
 from hulmesh.transformers._weights import WeightSource
 from hulmesh.transformers._wrappers import ExpertParameters, LayerExperts
 
@@ -77,6 +78,7 @@ class LocalExperts:
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
         self.dropped = DroppedParameters()
+        self.stale_optimizers = StaleOptimizerDetector(model)
         self._slot_indexes: dict[ExpertKey, int] = {}
         # Those that an installed placement has assigned. The others were loaded for a prepared one.
         self.installed_keys: set[ExpertKey] = set()
@@ -86,6 +88,7 @@ class LocalExperts:
         self._hidden_keys: set[ExpertKey] = set()  # The model's parameters omit them.
         for layer, module in enumerate(modules):
             module.local_experts = LayerExperts(functools.partial(self._report_traversal, layer))
+            module.local_experts.dtypes = dict.fromkeys(module.expert_shapes, self._source_dtype)
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
         return [each for weights in list(self.weights.values()) for each in weights.values()]
@@ -228,6 +231,11 @@ class LocalExperts:
                         "cannot move"
                     )
 
+    def check_optimizers(self) -> None:
+        """Raises if an optimizer may have the experts of an earlier placement."""
+        self.dropped.check_references()
+        self.stale_optimizers.check_optimizers(dict(self.weights))
+
     def check_lost_experts(self, experts: list[list[int]]) -> None:
         """Raises if a placement with `experts` takes a changed expert from this process."""
         with self._lock:
@@ -279,12 +287,11 @@ class LocalExperts:
         return not all(torch.equal(stored[name].to(each), each) for name, each in weights.items())
 
     def _read_experts(self, keys: Iterable[ExpertKey]) -> None:
-        """Adds all experts of `keys`, with the model's current dtype and device, or none."""
-        device, dtype = self._model.device, self._model.dtype
-        dtype = None if dtype == self._source_dtype else dtype
+        """Adds all experts of `keys`, on the model's current device, or none."""
+        device = self._model.device
         tensors = {
             key: {
-                name: tensor.to(device, dtype)
+                name: tensor.to(device, self._select_dtype(key[0], name))
                 for name, tensor in self.source.read_expert(*key).items()
             }
             for key in keys
@@ -305,6 +312,17 @@ class LocalExperts:
             added_weights[layer, expert] = parameters.get_weights()
         self._replace_weights(self.weights | added_weights)
 
+    def _select_dtype(self, layer: int, name: str) -> torch.dtype | None:
+        """Returns the dtype of a new expert's parameter `name`, or None for that of `source`."""
+        experts = self._modules[layer].local_experts
+        experts.update_dtypes()
+        if len(experts) > 0 or experts.dtypes[name] != self._source_dtype:
+            return experts.dtypes[name]
+        # A layer without experts misses a conversion through `.data`. A narrower dtype of the model
+        # may be the temporary one of FSDP's mixed precision.
+        dtype = self._model.dtype
+        return dtype if dtype.itemsize > self._source_dtype.itemsize else None
+
     def _get_sort_key(self, key: ExpertKey) -> tuple[int, int]:
         return key[0], self._slot_indexes.get(key, len(self._slot_indexes))
 
@@ -317,6 +335,7 @@ class LocalExperts:
         module, experts = self._modules[layer], self._layer_experts[layer]
         ids = sorted(experts, key=lambda expert: self._get_sort_key((layer, expert)))
         listed = {str(id_): experts[id_] for id_ in ids if (layer, id_) not in self._hidden_keys}
+        module.local_experts.update_dtypes()
         module.local_experts._modules = listed
         module.local_experts.hidden_experts = [
             experts[id_] for id_ in ids if str(id_) not in listed

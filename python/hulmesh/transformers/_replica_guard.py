@@ -316,6 +316,9 @@ class ReplicaGuard:
         adds_host = any(self._prepared_hosts[key] - ranks for key, ranks in self._hosts.items())
         self._is_moving = prepared_keys is not None or adds_host
         self._has_approved_move &= self._is_moving
+        if self._is_writable or (self._is_accessed and not self._current_keys):
+            gained_keys = set(current_keys) - set(self._current_keys)
+            self._experts.stale_optimizers.record_move(gained_keys, bool(self._current_keys))
         self._experts.installed_keys.update(self._hosts)
         self._experts.set_slot_order(status.current_slots, self._experts.list_keys(status.experts))
         self._retiring_keys = self._experts.get_assigned_keys() - {*current_keys, *next_keys}

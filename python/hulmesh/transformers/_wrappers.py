@@ -115,7 +115,8 @@ class _ObservedParameters(dict[str, Any]):
 
 class LayerExperts(torch.nn.ModuleDict):
     """A process's experts of one layer. A traversal of their parameters or modules first calls
-    `on_traversal`. `hidden_experts` are no submodules, but follow conversions such as `to`."""
+    `on_traversal`. `hidden_experts` are no submodules, but follow conversions such as `to`. So do
+    `dtypes`, by parameter name, which outlast the experts."""
 
     _parameters: _ObservedParameters
 
@@ -123,6 +124,12 @@ class LayerExperts(torch.nn.ModuleDict):
         super().__init__()
         self.__dict__["_parameters"] = _ObservedParameters(on_traversal)
         self.hidden_experts: list[ExpertParameters] = []
+        self.dtypes: dict[str, torch.dtype] = {}
+
+    def update_dtypes(self) -> None:
+        for expert in itertools.islice(self.values(), 1):
+            assert isinstance(expert, ExpertParameters)
+            self.dtypes = {name: each.dtype for name, each in expert.get_weights().items()}
 
     def named_modules(self, *arguments: Any, **options: Any) -> Iterator[Any]:
         modules = super().named_modules(*arguments, **options)
@@ -142,6 +149,8 @@ class LayerExperts(torch.nn.ModuleDict):
         self._parameters.report_traversal()
         for expert in [*self.hidden_experts, *self.children()] if recurse else ():
             expert._apply(fn)
+        for name, dtype in self.dtypes.items() if recurse else ():
+            self.dtypes[name] = fn(torch.empty(0, dtype=dtype, device="cpu")).dtype
         return self
 
     def _replicate_for_data_parallel(self) -> Any:

@@ -356,7 +356,9 @@ class ExpertParallelism:
         # Once weights change, a layer must wait until all processes have finished their updates.
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
-            output = self._run_group_layer(layer, batch, trains_experts and is_training)
+            # The optimizer of a process without experts may have those that have left it.
+            is_optimized = trains_experts or (torch.is_grad_enabled() and not self._experts.weights)
+            output = self._run_group_layer(layer, batch, is_optimized and is_training)
             if not self._has_group_layer(self._modules[layer + 1 :]):
                 self._passes.end_layers()
             if output.requires_grad:
@@ -396,7 +398,7 @@ class ExpertParallelism:
         try:
             self._check_layer(layer)
             if is_optimized:
-                self._experts.dropped.check_references()
+                self._experts.check_optimizers()
         except Error as error:
             self._dispatcher.reject_batch(str(error), layer, is_first_layer)
             raise
