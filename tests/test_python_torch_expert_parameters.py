@@ -85,6 +85,7 @@ def check_fsdp_after_drain(rank, checkpoint):
         wrapper = FullyShardedDataParallel(
             model, ignored_states=list_expert_parameters(model), **options
         )
+        compute_logits(wrapper, rank)
         torch.distributed.barrier()
         if rank == 1:
             parallelism.client.apply_placement([[*range(8), *[-1] * 8]])

@@ -333,10 +333,12 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
   const bool is_join_blocked = inquiry.reason == InquiryReason::kJoinExpired &&
                                !active_ranks.IsEmpty() &&
                                std::ranges::all_of(active_ranks.ToVector(), is_paused);
-  const bool is_poll_blocked =
-      inquiry.reason == InquiryReason::kPolled &&
-      std::ranges::any_of((job.GetCallRanks(job.next_index) & active_ranks).ToVector(), is_paused);
-  if (inquiry.reason == InquiryReason::kExpired || is_join_blocked || is_poll_blocked) {
+  const std::optional<std::string> pause =
+      inquiry.reason == InquiryReason::kPolled
+          ? DiagnosePause(job.GetCallRanks(job.next_index) & active_ranks, inquiry.answers)
+          : std::nullopt;
+  if (inquiry.reason == InquiryReason::kExpired || is_join_blocked || pause) {
+    if (pause && diagnosis.code == FailureCode::kTimeout) diagnosis.message = *pause;
     if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, kTimeoutPrefix);
     // A rank that has never connected is late only once, like a paused one. It can still join.
     const RanksLost loss{job.id, MachineRanges(job.GetRanks(RankStatus::kAwaited))};

@@ -452,6 +452,20 @@ TEST_F(RootRoleTest, FailsAPolledCallOnlyIfAClientIsPaused) {
   EXPECT_EQ(GetJob(job).failure.value().failure.code, FailureCode::kTimeout);
 }
 
+TEST_F(RootRoleTest, FailureOfAPolledCallNamesThePausedRank) {
+  const JobId job = StartJob();
+  const std::uint32_t version = GetJob(job).version;
+  root_->HandleMessage(0, InquiryRequest{{job, 1}, version, InquiryReason::kPolled, 1000});
+  for (MachineId machine = 0; machine < kMachineCount; ++machine) {
+    CallProgress progress{
+        {job, 1}, version, machine == 0 ? CallPhase::kRunning : CallPhase::kNotCombined};
+    progress.is_client_paused = machine == 0;
+    root_->HandleMessage(machine, progress);
+  }
+  ASSERT_EQ(RecordEntries().size(), 1);
+  EXPECT_TRUE(GetJob(job).failure.value().failure.message.ends_with("ranks [0] are paused"));
+}
+
 TEST_F(RootRoleTest, AbandonsAQueriedCallOfALiveClientOnlyAfterTwoRoundsOfAllRanks) {
   const JobId job = StartJob();
   const std::uint32_t version = GetJob(job).version;

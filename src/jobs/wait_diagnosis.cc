@@ -38,4 +38,19 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
   return {FailureCode::kTimeout, "the finished step is not recorded yet", label};
 }
 
+std::optional<std::string> DiagnosePause(const MachineSet& ranks,
+                                         const std::map<MachineId, CallProgress>& answers) {
+  MachineSet paused_ranks;
+  MachineSet late_ranks;
+  for (const auto& [machine, answer] : answers) {
+    if (!ranks.Contains(machine)) continue;
+    if (answer.is_client_paused) paused_ranks.Insert(machine);
+    if (answer.phase == CallPhase::kNotCombined) late_ranks.Insert(machine);
+  }
+  if (const MachineSet both = paused_ranks & late_ranks; !both.IsEmpty())
+    return fmt::format("ranks {} have not called combine", both.ToString());
+  if (paused_ranks.IsEmpty()) return std::nullopt;
+  return fmt::format("the clients of ranks {} are paused", paused_ranks.ToString());
+}
+
 }  // namespace hulmesh

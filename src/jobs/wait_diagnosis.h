@@ -11,4 +11,8 @@ namespace hulmesh {
 [[nodiscard]] Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
                                    const std::map<MachineId, CallProgress>& answers);
 
+// Names those of `ranks` whose clients are paused. Returns no value if there are none.
+[[nodiscard]] std::optional<std::string> DiagnosePause(
+    const MachineSet& ranks, const std::map<MachineId, CallProgress>& answers);
+
 }  // namespace hulmesh

@@ -24,6 +24,8 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kYieldDelay = 2s;
 constexpr Duration kMinBackoffDelay = 10s;
 constexpr Duration kMaxBackoffDelay = 1h;
+// A host is in a crash loop if it stops serving again within this time, plus its latest backoff.
+constexpr Duration kCrashLoopInterval = 1min;
 constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries.
 
 // Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
@@ -95,6 +97,7 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
 
 void Rebalancer::UpdateHosts() {
   may_have_work_ = true;
+  live_hosts_ = GetServingHosts() | state_.busy_workers;
   const PlacementVersion version = state_.registry.placements.GetCurrent().version;
   bool has_changed = std::exchange(placement_version_, version) != version;
   if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
@@ -130,9 +133,10 @@ void Rebalancer::Poll(Time now) {
   if (!state_.IsRoot()) {
     targets_.clear();
     next_search_.reset();
-    serving_hosts_ = {};
+    serving_hosts_ = live_hosts_ = polled_hosts_ = {};
     needs_repair_ = false;
   }
+  UpdateCrashBackoffs(now);
   if (!state_.IsRoot() || !state_.IsServing()) return;
 
   const PlacementTable& table = state_.registry.placements;
@@ -203,6 +207,28 @@ void Rebalancer::EndBackoffs(Time now) {
   }
 }
 
+void Rebalancer::UpdateCrashBackoffs(Time now) {
+  if (polled_hosts_ != live_hosts_) {
+    for (const MachineId host : (polled_hosts_ - live_hosts_).ToVector()) {
+      const auto [entry, is_first_crash] = crash_backoffs_.try_emplace(host);
+      CrashBackoff& backoff = entry->second;
+      const Duration interval = now - std::exchange(backoff.crash_time, now);
+      if (is_first_crash || interval > kCrashLoopInterval + backoff.delay) {
+        backoff.delay = {};
+        continue;
+      }
+      backoff.delay = std::clamp(backoff.delay + 2 * interval, kMinBackoffDelay, kMaxBackoffDelay);
+      backoff.end_time = now + backoff.delay;
+    }
+    polled_hosts_ = live_hosts_;
+  }
+  for (auto& [host, backoff] : crash_backoffs_) {
+    if (!backoff.end_time || now < *backoff.end_time) continue;
+    backoff.end_time.reset();
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+}
+
 void Rebalancer::DiscardTargets() {
   for (const auto& [layer, target] : std::exchange(targets_, {})) layers_[layer].RequestSearch();
   needs_repair_ = may_have_work_ = true;
@@ -250,6 +276,9 @@ HostConstraints Rebalancer::MakeConstraints() const {
 
 HostConstraints Rebalancer::MakeSearchConstraints() const {
   HostConstraints constraints = MakeConstraints();
+  for (const auto& [host, backoff] : crash_backoffs_) {
+    if (backoff.end_time) constraints.slot_limits[host] = 0;
+  }
   // A two-call job cannot use a replica outside its ranks.
   MachineSet targets = constraints.available_hosts;
   for (const HostGroup& job : host_.ListTwoCallRanks()) targets = targets & job.serving_hosts;

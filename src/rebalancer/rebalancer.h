@@ -60,6 +60,12 @@ class Rebalancer {
     std::optional<Time> end_time;
     bool is_caused_by_other_host = false;  // It ends when the serving hosts change.
   };
+  // A host that stops serving repeatedly gets no expert from a search for a time.
+  struct CrashBackoff {
+    Time crash_time{};  // The latest one.
+    Duration delay{};
+    std::optional<Time> end_time;
+  };
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 
   [[nodiscard]] MachineSet GetServingHosts() const;
@@ -84,6 +90,7 @@ class Rebalancer {
   void FinishChange(Time now);
   void YieldToOtherRequesters(Time now);
   void EndBackoffs(Time now);
+  void UpdateCrashBackoffs(Time now);
   void DiscardTargets();
 
   const ClusterState& state_;
@@ -109,6 +116,9 @@ class Rebalancer {
   PlacementVersion polled_version_ = 0;
   std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.
   std::map<MachineId, LoadBackoff> backoffs_;
+  std::map<MachineId, CrashBackoff> crash_backoffs_;
+  MachineSet live_hosts_;    // `serving_hosts_`, and the workers that were busy at that time.
+  MachineSet polled_hosts_;  // The value of `live_hosts_` in UpdateCrashBackoffs.
   Time next_collection_time_{};
   Time next_change_time_{};
   Time budget_repair_time_ = kNever;  // The next attempt to remove replicas above the budget.

@@ -111,6 +111,34 @@ TEST_F(RebalancerTest, UsesMachinesAgainWhenTheyReturn) {
   EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
 }
 
+TEST_F(RebalancerTest, GivesNoExpertToHostsInACrashLoopUntilItHasEnded) {
+  MachineSet& members = driver_.GetState().view.members;
+  RunSkewedSteps(1, 3);
+  for (int crash_count = 1; crash_count <= 4; ++crash_count) {
+    members = MachineSet::MakeFull(48);
+    RunSkewedSteps(3, 3);
+    members = MachineSet::MakeFull(kMachineCount);
+    RunSkewedSteps(5, 3);
+    EXPECT_EQ(CountReplicas(GetHosts()), crash_count == 1 ? kMachineCount : 48);
+  }
+  driver_.RunFor(120s);
+  RunSkewedSteps(5, 3);
+  EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
+}
+
+TEST_F(RebalancerTest, BusyWorkersAreInNoCrashLoop) {
+  ClusterState& state = driver_.GetState();
+  RunSkewedSteps(1, 3);
+  for (int load_count = 1; load_count <= 2; ++load_count) {
+    state.absent_workers = MachineSet::MakeFull(kMachineCount) - MachineSet::MakeFull(48);
+    state.busy_workers = state.absent_workers;
+    RunSkewedSteps(3, 3);
+    state.absent_workers = state.busy_workers = {};
+    RunSkewedSteps(5, 3);
+    EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
+  }
+}
+
 TEST_F(RebalancerTest, MovesLoadOffASlowWorkerWhileComputingLimitsTheSteps) {
   RunSkewedSteps(3, 3);
   const MachineId slow_host = GetHosts()[3][0];

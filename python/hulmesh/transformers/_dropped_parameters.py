@@ -33,9 +33,8 @@ class _DroppedParameter:
     def is_referenced(self) -> bool:
         return self._data is not None
 
-    def remove_from_set(self, parameters: set[torch.Tensor]) -> None:
-        if (parameter := self._reference()) is not None:
-            parameters.discard(parameter)
+    def get_parameter(self) -> torch.Tensor | None:
+        return self._reference()
 
     def is_written(self) -> bool:
         if (parameter := self._reference()) is not None:
@@ -85,8 +84,11 @@ class DroppedParameters:
             return
         for wrapper in gc.get_referrers(module.FullyShardedDataParallel):
             if type(wrapper) is module.FullyShardedDataParallel:
+                ignored_parameters = vars(wrapper).get("_ignored_params", set())
+                names = getattr(vars(wrapper).get("_exec_order_data"), "param_to_fqn", {})
                 for entry in self._entries:
-                    entry.remove_from_set(vars(wrapper).get("_ignored_params", set()))
+                    ignored_parameters.discard(entry.get_parameter())
+                    names.pop(entry.get_parameter(), None)
 
     def _count_trainable_references(self) -> int:
         return sum(each.is_trainable and each.is_referenced() for each in self._entries)

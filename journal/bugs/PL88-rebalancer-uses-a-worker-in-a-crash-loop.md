@@ -1,0 +1,25 @@
+# PL88: the rebalancer moves experts to a worker in a crash loop
+
+## Found by
+
+Independent testing of the core.
+
+## Symptom
+
+A worker was killed every 4.5 s and restarted. After each return it got the only replicas of healthy workers' experts, so tokens were refused for 18 s of 60.
+
+## Cause
+
+Each change of the serving hosts requested a search, which excluded only workers whose load had failed.
+
+## Fix
+
+A host that stops serving twice within a minute gets no expert from a search for twice the duration of its crash loop. A worker that is only busy with a load does not count. Repairs still use such a host, since it may be the only host with a free slot.
+
+## Cost
+
+After such a loop, its slots stay unused for 10 s to an hour. A new root counts anew, and the second crash still refuses tokens.
+
+## Test
+
+`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the test after it in `src/rebalancer/rebalancer_test.cc`.
