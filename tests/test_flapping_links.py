@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import hulmesh
 from python_support import (
@@ -22,6 +23,16 @@ def run_long_expert(layer, expert, rows):
     return run_scaling_expert(layer, expert, rows)
 
 
+def flap_links_until_done(cluster, future, max_cut_count):
+    # Machine 3 always has one link, and so stays a member.
+    for direction in itertools.islice(itertools.cycle(["+x", "-x"]), max_cut_count):
+        for kind in ("cut_link", "restore_link"):
+            cluster.inject_fault(kind, machine=3, direction=direction)
+            time.sleep(1.2)
+        if future.done():
+            break
+
+
 def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_failing():
     flags = {"experts": 5, "top_k": 1, "expert_mode": "client", "allow_faults": True}
     with (
@@ -32,14 +43,27 @@ def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_faili
         batches = {0: make_batch(client.settings, 1)}
         batches[0][1][:] = client.get_placement()[0][0]
         future = executor.submit(client.exchange, batches)
-        # Machine 3 always has one link, and so stays a member.
-        for direction in itertools.islice(itertools.cycle(["+x", "-x"]), 14):
-            for kind in ("cut_link", "restore_link"):
-                cluster.inject_fault(kind, machine=3, direction=direction)
-                time.sleep(1.2)
-            if future.done():
-                break
+        flap_links_until_done(cluster, future, max_cut_count=14)
         assert_results_equal(future.result(timeout=0), batches, expert_fn=run_scaling_expert)
+
+
+@pytest.mark.xfail(
+    reason="NW74: each epoch makes a dispatch send all of its rows again",
+    raises=TimeoutError,
+    strict=False,
+)
+def test_long_dispatch_finishes_while_all_links_of_another_machine_keep_failing():
+    flags = {"experts": 5, "top_k": 1, "expert_mode": "client", "allow_faults": True}
+    with (
+        start_small_cluster("5x1x1", hidden=1024, link_rate="1Mbit", **flags) as cluster,
+        cluster.connect([0, 1]) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        batches = {0: make_batch(client.settings, 1200)}  # At least 5 s on the links.
+        batches[0][1][:] = client.get_placement()[0][1]
+        future = executor.submit(client.dispatch, batches)
+        flap_links_until_done(cluster, future, max_cut_count=8)
+        assert len(future.result(timeout=0)[1].topk_idx) == 1200
 
 
 def test_crash_beside_a_link_that_is_held_down_cuts_off_no_result(tmp_path):

@@ -30,7 +30,7 @@ A reset at commits alone gave 2 of 8.
 
 With another link of 4x4x4 slowed to 20% every 1.5 s, steps of 6.2-6.8 s take up to 11.8 s.
 After three such epochs, a further slow link stays in the control paths for up to 4 s, or 64 s during a slow step. A new root starts counting anew.
-A step of over 64 s can still be restarted repeatedly.
+A step of over 64 s can still be restarted repeatedly (NW74).
 
 ## Test
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/testing/test_cluster.h"
@@ -173,6 +174,19 @@ TEST_F(RateEpochTest, BacksOffDuringASlowCall) {
   EXPECT_EQ(GetRecord().epoch, initial_epoch_ + 5);
   RunFor(12s);
   EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
+}
+
+// An expected failure (NW74): the backoff ends at 64 s, so a longer step restarts indefinitely.
+TEST_F(RateEpochTest, SomeEpochOutlastsASlowCallOf70Seconds) {
+  RunFor(12s);  // An epoch has just begun.
+  int stable_count = 0;
+  for (MachineId id = 26; id < 31; ++id) {
+    const Epoch epoch = GetRecord().epoch;
+    SlowDownLink(id);
+    for (int second = 2; second < 70 && GetRecord().epoch == epoch; ++second) RunFor(1s);
+    stable_count += GetRecord().epoch == epoch ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(stable_count, 0), "stable_count");
 }
 
 TEST_F(RateEpochTest, BeginsAtTheEndOfTheSlowCall) {

@@ -5,7 +5,12 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kWindowBytes = 256 << 10;
+constexpr std::size_t kMinWindowBytes = 256 << 10;
+constexpr std::uint8_t kMaxWindowExponent = 4;
+// A fetch's window grows only from this round trip on. It stays short enough for concurrent fetches
+// to get a row before their clients try another node.
+constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
+constexpr Duration kMaxWindowDuration = std::chrono::seconds(1);
 // A link sends a message whole, so a larger one would delay control messages.
 constexpr std::size_t kChunkBytes = 8 << 10;
 constexpr std::size_t kMaxUnreadBytes = 1 << 20;
@@ -14,6 +19,15 @@ constexpr Duration kFirstReadTimeout = std::chrono::seconds(1);
 constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
 
 }  // namespace
+
+void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
+  min_window_duration = std::min(min_window_duration, window_duration);
+  const bool is_latency_bound =
+      min_window_duration >= kLongRoundTripTime &&
+      window_duration <= std::min(min_window_duration * 3 / 2, kMaxWindowDuration);
+  window_exponent =
+      std::clamp<int>(window_exponent + (is_latency_bound ? 1 : -1), 0, kMaxWindowExponent);
+}
 
 void CopyTransfer::EndEpoch() {
   for (PendingRead& read : reads_) read.address.reset();
@@ -62,7 +76,9 @@ void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequ
   reads_.push_back({address, timeout});
   const RowChunk chunk{request.download_id, *store_.FindSeal(*number),
                        MixBits(incarnation_) + *number, request.row_index};
-  store_.StartRead(*number, request.row_index, kWindowBytes,
+  const std::size_t window_bytes = kMinWindowBytes
+                                   << std::min(request.window_exponent, kMaxWindowExponent);
+  store_.StartRead(*number, request.row_index, window_bytes,
                    [=, this](std::optional<std::span<const StoredRow>> rows) {
                      const std::optional<ReplyAddress> requester = reads_.front().address;
                      reads_.pop_front();
@@ -96,8 +112,9 @@ void CopyTransfer::Poll(Time now) {
     SendSlowReply(*read.address);
     read.address.reset();
   }
-  for (const auto& [id, download] : downloads_) {
-    if (download.pause_time != kNever) RequestWindow(id);
+  for (auto& [id, download] : downloads_) {
+    if (download.has_window_ended) download.ResizeWindow(now - download.request_time);
+    if (download.has_window_ended || download.pause_time != kNever) RequestWindow(id);
   }
 }
 
@@ -109,6 +126,7 @@ Time CopyTransfer::GetNextDeadline() const {
   }
   // No event says that a client has read, so the checks become rarer while it does not.
   for (const auto& [id, download] : downloads_) {
+    if (download.has_window_ended) return {};
     if (download.pause_time == kNever) continue;
     deadline = std::min(deadline, now_ + kMinPauseTime + (now_ - download.pause_time) / 4);
   }
@@ -145,14 +163,17 @@ Time CopyTransfer::GetReadDeadline(Duration timeout) const {
 void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   Download& download = downloads_.at(download_id);
   const DownloadRequest& request = download.request;
+  download.has_window_ended = false;
   if (request.connection && host_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
     download.pause_time = std::min(download.pause_time, now_);
     return;
   }
   download.pause_time = kNever;
+  download.request_time = now_;
   peers_.SendRequest(
       request.holder,
-      ReadRequest{download_id, request.id, download.row_count, request.timeout_count},
+      ReadRequest{download_id, request.id, download.row_count, request.timeout_count,
+                  download.window_exponent},
       std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
 }
 
@@ -160,13 +181,15 @@ void CopyTransfer::HandleWindowEnd(std::uint64_t download_id, std::uint32_t firs
                                    const ReadRequest::Reply& reply) {
   const auto found = downloads_.find(download_id);
   if (found == downloads_.end()) return;
-  const Download& download = found->second;
+  Download& download = found->second;
   if (reply.is_disk_slow) return EndDownload(download_id, DownloadStatus::kDiskSlow);
   if (!reply.seal) return EndDownload(download_id, DownloadStatus::kMissing);
   if (download.has_order_changed) return EndDownload(download_id, DownloadStatus::kInterrupted);
   const Seal& seal = *reply.seal;
   if (reply.end_row_index > first_index && download.row_count < seal.row_count) {
-    return RequestWindow(download_id);
+    if (!download.request.connection) return RequestWindow(download_id);
+    download.has_window_ended = true;
+    return;
   }
   if (seal.rank != download.request.id.rank || download.row_count != seal.row_count ||
       download.digest != seal.summary.digest) {

@@ -69,6 +69,14 @@ class CopyTransfer {
     std::optional<std::uint64_t> order_id;
     bool has_order_changed = false;
     Time pause_time = kNever;  // Since when it has waited for its connection.
+    // The remaining fields serve only downloads with a connection.
+    bool has_window_ended = false;  // The next Poll measures its duration, and requests the next.
+    std::uint8_t window_exponent = 0;
+    Time request_time{};
+    Duration min_window_duration = kNever;
+
+    // Doubles the window while its duration is mostly latency, and otherwise halves it.
+    void ResizeWindow(Duration window_duration);
   };
   struct PendingRead {
     std::optional<ReplyAddress> address;  // Empty once no reply is awaited.

@@ -227,7 +227,8 @@ struct ReadRequest {
   std::uint32_t row_index = 0;  // In the receiver's order.
   std::uint8_t timeout_count =
       0;  // Of the earlier attempts. Each doubles the timeout for the disk.
-  HULMESH_FIELDS(download_id, id, row_index, timeout_count)
+  std::uint8_t window_exponent = 0;  // Each doubles the window's size.
+  HULMESH_FIELDS(download_id, id, row_index, timeout_count, window_exponent)
 };
 
 struct RowChunk {
