@@ -219,6 +219,63 @@ with hulmesh.connect(directory, []) as client:
     run_in_namespace(hulmesh_path, script)
 
 
+# Starts a cluster whose state directory has a file system of its own.
+OWN_DISK_PRELUDE = """
+import shutil, subprocess, sys
+from pathlib import Path
+
+program, directory = sys.argv[1], Path(sys.argv[2])
+def run_program(*arguments, exit_code=0):
+    command = [program, *arguments, "--state-dir", directory]
+    process = subprocess.run(command, capture_output=True, text=True)
+    assert process.returncode == exit_code, process.stderr
+    return process.stderr
+
+def set_free_space(free_bytes):
+    path = directory.parent / "filler"
+    path.unlink(missing_ok=True)
+    size = shutil.disk_usage(directory).free - free_bytes
+    subprocess.run(["fallocate", f"-l{size}", path], check=True)
+
+subprocess.run(["mount", "-ttmpfs", "-osize=2g", "tmpfs", directory.parent], check=True)
+run_program("up", "--torus=2x1x1", "--experts=2", "--top-k=1", "--hidden=64")
+"""
+
+
+def test_rotation_releases_the_reserves_on_a_full_disk(hulmesh_path):
+    script = """
+subprocess.run([program, "credentials", "--output", directory.parent / "keys"], check=True)
+set_free_space(24_000)
+run_program("rotate", "--credentials", directory.parent / "keys", "--timeout=90")
+"""
+    run_in_namespace(hulmesh_path, OWN_DISK_PRELUDE + script)
+
+
+def test_recovery_names_the_missing_space_and_uses_the_reserve(hulmesh_path):
+    script = """
+run_program("down")
+for member in (0, 1):
+    shutil.rmtree(directory / f"etcd/{member}")
+set_free_space(1 << 20)
+assert "MiB for a copy of" in run_program("recover", "--accept-loss", exit_code=1)
+assert not (directory / "etcd/2/data/recovery").exists()
+set_free_space(140 << 20)
+run_program("recover", "--accept-loss")
+"""
+    run_in_namespace(hulmesh_path, OWN_DISK_PRELUDE + script)
+
+
+def test_supervised_member_without_its_directory_names_the_remedy(hulmesh_path):
+    script = """
+run_program("down")
+shutil.rmtree(directory / "etcd/0")
+assert "`hulmesh up --prepare-only`" in run_program("etcd", "--member=0", exit_code=1)
+run_program("up", "--prepare-only")
+assert (directory / "etcd/0").is_dir()
+"""
+    run_in_namespace(hulmesh_path, OWN_DISK_PRELUDE + script)
+
+
 def test_idle_connections_leave_a_node_the_descriptors_for_its_files():
     with (
         start_small_cluster("2x1x1", hidden=1024) as cluster,

@@ -8,6 +8,7 @@
 #include "cluster/etcd_member.h"
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "etcd/deployment_records.h"
@@ -145,6 +146,7 @@ std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
 void StartEtcdMember(const StateDirectory& state_directory, int member,
                      const std::filesystem::path& executable, Time deadline) {
   if (!FindProcess(state_directory.GetEtcdPidPath(member))) {
+    UpdateEtcdReserves(state_directory);
     SpawnEtcdMember(state_directory, member, executable);
   }
   WaitUntilHealthy(state_directory, member, /*is_supervised=*/false, deadline);

@@ -467,6 +467,9 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
     deployment.etcd_host_indexes[member] = deployment.local_host_index;
   }
   RequireLocalMember(deployment, member);
+  Require<Error>(std::filesystem::exists(state_directory.GetEtcdDirectory(member)),
+                 "{} does not exist; mount its disk, or create it with `hulmesh up --prepare-only`",
+                 state_directory.GetEtcdDirectory(member).native());
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path supervised_path =
       state_directory.GetEtcdDirectory(member) / kSupervisedFileName;

@@ -9,6 +9,7 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
 #include "commit/history_reader.h"
 #include "commit/log_recovery.h"
@@ -55,6 +56,18 @@ int FindSurvivor(const StateDirectory& state_directory, const Deployment& deploy
                    member, deployment.GetHostName(deployment.etcd_host_indexes[member]));
   }
   return survivor;
+}
+
+void RequireSpaceForCopy(const fs::path& source) {
+  std::uintmax_t required_bytes = 4 << 20;  // For the growth of the copy's database.
+  for (const auto& entry : fs::recursive_directory_iterator(source)) {
+    if (entry.is_regular_file()) required_bytes += entry.file_size();
+  }
+  const std::uintmax_t free_bytes = fs::space(source).available;
+  Require<Error>(free_bytes >= required_bytes,
+                 "the recovery needs {} MiB for a copy of {}, but {} MiB are free; the member's "
+                 "data is unchanged",
+                 (required_bytes >> 20U) + 1, source.native(), free_bytes >> 20U);
 }
 
 void CopyDurably(const fs::path& source, const fs::path& destination) {
@@ -115,6 +128,8 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   // directory has no credentials, so the store can reach only the isolated member.
   const StateDirectory scratch(GetScratchPath(state_directory, member));
   fs::remove_all(scratch.GetRoot());
+  ReleaseStartReserve(state_directory);
+  RequireSpaceForCopy(GetEtcdContentPath(state_directory, member));
   CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
   CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
   const std::array pid_paths{state_directory.GetEtcdPidPath(member)};

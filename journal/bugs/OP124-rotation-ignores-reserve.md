@@ -1,0 +1,25 @@
+# OP124: `rotate` leaves an etcd member stopped on a full disk
+
+## Found by
+
+Independent testing of the operator's tools.
+
+## Symptom
+
+With 24 kB free, `rotate` stopped a member, whose restart failed beside an unused reserve of 80 MiB.
+
+## Cause
+
+`StartEtcdMember` did not release the reserve, unlike the other ways to start a member.
+
+## Fix
+
+It releases the reserve if the disk is full.
+
+## Cost
+
+None.
+
+## Test
+
+`test_rotation_releases_the_reserves_on_a_full_disk` in `tests/test_node_resources.py`.
