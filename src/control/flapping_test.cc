@@ -35,6 +35,23 @@ class FlappingTest : public testing::Test, public TestCluster {
       RunFor(3s);
     }
   }
+  // The new process has its links before the root records the loss of the old one.
+  void RestartMachineImmediately(MachineId id, int count) {
+    for (; count > 0; --count) {
+      StartMachine(id);
+      RunFor(1500ms);
+    }
+  }
+  // They are connected again before another machine can become the root.
+  void ResetLinksOfMachine0(std::initializer_list<Port> ports, int count, Duration interval) {
+    for (; count > 0; --count) {
+      for (const Port port : ports) {
+        CutLink(MakeLinkId(0, port));
+        ConnectLink(MakeLinkId(0, port));
+      }
+      RunFor(interval);
+    }
+  }
   void SetCapacity(double fraction) {
     counters_.transmitted_bytes += 100'000;
     counters_.busy_time += ConvertToDuration(100'000 / (fraction * 1e9));
@@ -139,6 +156,58 @@ TEST_F(FlappingTest, MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall) {
   machines[0]->facts.has_slow_call = false;
   RunFor(100ms);
   EXPECT_TRUE(machines[3]->state.is_member);
+}
+
+TEST_F(FlappingTest, MachineThatRestartsBeforeItsEvictionStopsCausingEpochs) {
+  machines[0]->facts.has_step_in_flight = true;
+  RestartMachineImmediately(3, 3);
+  const Epoch epoch = GetRecord().epoch;
+  RestartMachineImmediately(3, 10);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  EXPECT_EQ(GetRecord().GetMembers(), MachineSet({{0, 1, 2, 4}}));
+  RunFor(2s);
+  EXPECT_TRUE(machines[3]->state.is_member);
+}
+
+TEST_F(FlappingTest, MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother) {
+  machines[0]->facts.has_step_in_flight = true;
+  CutLink(kLink);
+  RestartMachineImmediately(4, 5);
+  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 5);
+}
+
+TEST_F(FlappingTest, HeldDownLinkReplacesThePathThroughAMachineInCrashLoop) {
+  FlapLink(2);
+  machines[0]->facts.has_step_in_flight = true;
+  RestartMachineImmediately(4, 3);
+  EXPECT_EQ(GetRecord().GetMembers(), MachineSet::MakeFull(4));
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+}
+
+TEST_F(FlappingTest, RootThatKeepsLosingAllOfItsLinksIsReplaced) {
+  ResetLinksOfMachine0({0, 1}, 2, 1500ms);
+  EXPECT_EQ(GetRecord().root, 0);
+  ResetLinksOfMachine0({0, 1}, 1, 200ms);
+  EXPECT_EQ(GetRecord().root, 1);
+  due_step_count = 10;
+  RunFor(10s);
+  EXPECT_TRUE(RunUntilSettled());
+  EXPECT_EQ(GetRecord().root, 1);
+  EXPECT_FALSE(machines[1]->state.link_states.GetState(0).has_resigned);
+}
+
+TEST_F(FlappingTest, RootStaysIfItKeepsALinkOrItsOutagesAreRare) {
+  ResetLinksOfMachine0({0}, 5, 1500ms);
+  ResetLinksOfMachine0({0, 1}, 5, 21s);
+  EXPECT_EQ(GetRecord().root, 0);
+}
+
+TEST_F(FlappingTest, RootWithOutagesContinuesIfNoOtherMachineReachesEtcd) {
+  machines_without_store = MachineSet({{1, 2, 3, 4}});
+  ResetLinksOfMachine0({0, 1}, 3, 1500ms);
+  due_step_count = 10;
+  RunFor(5s);
+  EXPECT_EQ(machines[0]->state.registry.decided_step_count, 10);
 }
 
 // A ring with a live job, in which one more link becomes slow every 2 s, as on an overloaded host.

@@ -264,7 +264,7 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
       (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) && has_live_client);
   if (scheduler_->IsEpochDue(may_have_step, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
-    if (HasQuorum(component)) return ProposeEpoch(component);
+    if (HasQuorum(component)) return ProposeEpoch(OmitUnstableRestarts(component));
     host_.Log(LogLevel::kWarning,
               fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
                           state_.view.members.GetCount()));
@@ -285,14 +285,32 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   ProposeEntries(std::move(entries), std::move(events));
 }
 
+MachineSet Leadership::OmitUnstableRestarts(const MachineSet& component) {
+  restart_history_.RecordComponent(state_.link_states, component, now_);
+  MachineSet members = component;
+  for (const MachineId machine : (component & state_.view.members).ToVector()) {
+    const bool has_restarted = state_.link_states.GetState(machine).incarnation !=
+                               state_.record.machines[machine].incarnation;
+    if (has_restarted && now_ < restart_history_.GetStableTime(machine)) members.Erase(machine);
+  }
+  return HasQuorum(members) && state_.link_states.AreConnected(members) ? members : component;
+}
+
 void Leadership::ProposeEpoch(const MachineSet& component) {
-  own_epoch_ = state_.registry.epoch + 1;
-  EpochRecord record{own_epoch_,
+  EpochRecord record{state_.registry.epoch + 1,
                      state_.machine,
                      writer_->GetClusterId(),
                      follower_.GetReplica().GetCursor(),
                      state_.link_states.MakeMemberRecords(component),
                      drained_};
+  if (root_outages_.RecordProposal(record, state_.record,
+                                   state_.link_states.GetState(state_.machine), now_)) {
+    host_.Log(LogLevel::kWarning,
+              fmt::format("machine {} keeps losing all of its links and resigns as the root",
+                          state_.machine));
+    return ResignLeadership();
+  }
+  own_epoch_ = record.epoch;
   const int rate_epoch_count = scheduler_ ? scheduler_->CountRateEpochs(now_) : 0;
   scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines,
                      rate_epoch_count, now_);

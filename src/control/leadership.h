@@ -10,6 +10,7 @@
 #include "control/event_descriptions.h"
 #include "control/log_follower.h"
 #include "membership/epoch_scheduler.h"
+#include "membership/root_outages.h"
 
 namespace hulmesh {
 
@@ -40,7 +41,8 @@ class Leadership {
   [[nodiscard]] bool CanPropose() const {
     return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
   }
-  // True from a timeout of etcd, or a fenced write, until etcd answers this machine again.
+  // True from a timeout of etcd, a fenced write or repeated outages, until etcd answers this
+  // machine again.
   [[nodiscard]] bool HasResigned() const { return probe_time_ != kNever; }
   [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
@@ -74,6 +76,9 @@ class Leadership {
   void HandleFailedWrite(const StoreResponse& response);
   void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
   void ProposeNextBatch(const LocalFacts& facts);
+  // Returns `component` without the members that have restarted in a crash loop, unless the others
+  // need them for a path or a quorum. They join later, as they would after a slower restart.
+  [[nodiscard]] MachineSet OmitUnstableRestarts(const MachineSet& component);
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
   // The events are logged when the entries that they describe are recorded.
@@ -90,6 +95,7 @@ class Leadership {
   std::optional<LogReader> reader_;
   std::optional<LogWriter> writer_;
   RestartHistory restart_history_;
+  RootOutages root_outages_;
   std::optional<EpochScheduler> scheduler_;  // Of `own_epoch_`.
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;

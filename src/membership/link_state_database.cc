@@ -195,17 +195,28 @@ MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
   });
 }
 
+bool LinkStateDatabase::AreConnected(const MachineSet& machines) const {
+  return machines == SearchComponent(machine_, [&](LinkId link) {
+           return machines.Contains(topology_.GetEndpoint(link).machine);
+         });
+}
+
 std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {
+  const auto reaches_member = [&](LinkId link) {
+    return component.Contains(topology_.GetEndpoint(link).machine);
+  };
   std::vector<MemberRecord> records(states_.size());
   MachineSet stable_component;  // Of `machine`, without the held-down links.
   for (const MachineId machine : component.ToVector()) {
-    if (!stable_component.Contains(machine))
-      stable_component = SearchComponent(machine, [&](LinkId link) { return !IsHeldDown(link); });
+    if (!stable_component.Contains(machine)) {
+      stable_component = SearchComponent(
+          machine, [&](LinkId link) { return reaches_member(link) && !IsHeldDown(link); });
+    }
     MemberRecord& record = records[machine];
     record.incarnation = states_[machine].incarnation;
     for (unsigned port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
-      if (GetLiveSession(link) == 0 ||
+      if (GetLiveSession(link) == 0 || !reaches_member(link) ||
           (IsHeldDown(link) && stable_component.Contains(topology_.GetEndpoint(link).machine))) {
         continue;
       }

@@ -57,6 +57,8 @@ class LinkStateDatabase {
   [[nodiscard]] MachineSet FindComponent() const;
   // Returns those that it still reaches if all suspected links have failed.
   [[nodiscard]] MachineSet FindUnsuspectedComponent() const;
+  // True if the live links among `machines`, which must include this one, connect all of them.
+  [[nodiscard]] bool AreConnected(const MachineSet& machines) const;
   // Returns what an epoch with the members `component` would record. It has a held-down link only
   // if the other links do not connect its ends.
   [[nodiscard]] std::vector<MemberRecord> MakeMemberRecords(const MachineSet& component) const;

@@ -38,7 +38,7 @@ struct LinkState {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
-  bool has_resigned = false;  // The machine could not reach etcd and should not be the root.
+  bool has_resigned = false;  // The machine should not be the root; see Leadership::HasResigned.
   bool has_available_worker = false;
   bool has_busy_worker = false;      // It is not available, but may answer a token.
   bool has_worker_callback = false;  // As in ExpertsLoaded.
