@@ -645,7 +645,6 @@ def test_first_expert_is_frozen_without_the_flags_of_a_peer(model_job, monkeypat
     assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
 
 
-@pytest.mark.xfail(strict=True, reason="a process without experts cannot record its flags (CN86)")
 def test_first_expert_stays_frozen_while_the_peers_differ(checkpoint):
     def check_rank(rank, model, barrier):
         for (_, expert), weights in model.expert_parallelism.get_expert_parameters().items():
@@ -653,9 +652,8 @@ def test_first_expert_stays_frozen_while_the_peers_differ(checkpoint):
                 parameter.requires_grad_(expert >= 4)
         barrier()
         if rank == 2:
-            with contextlib.suppress(hulmesh.Error):
-                model.expert_parallelism.client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
-            assert not any(each.requires_grad for each in list_expert_parameters(model))
+            model.expert_parallelism.client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
+            assert {each.requires_grad for each in list_expert_parameters(model)} == {False}
 
     models = [create_model() for _ in range(3)]
     with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:

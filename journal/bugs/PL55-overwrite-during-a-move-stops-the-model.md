@@ -19,8 +19,9 @@ still await their drop. The process approves no move for 1 s afterwards, so the 
 
 ## What remains
 
-A write through a result that is older than 1 s can still hit a retiring expert. The error now lists the experts that the process must get back.
+A later write abandons the move if its process finds it before the switch (PL72). After the switch, a write through an older result can still hit a retiring expert. The error now lists the experts that the process must get back.
 Dropping it would silently lose the write whenever the new host has not made the same one.
+Reporting it like PL60's write to a dropped expert would lose it if the owner died or the receiver restarted first. A safe drop needs an exchange of checksums between the processes, which was not built.
 
 ## Cost
 

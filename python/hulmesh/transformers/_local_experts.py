@@ -146,6 +146,11 @@ class LocalExperts:
         flags = {name in module.trainable_names for name in module.expert_shapes}
         return flags | {each.requires_grad for each in self._model.parameters()} == {True}
 
+    def is_fully_frozen(self) -> bool:
+        with contextlib.suppress(RuntimeError):  # FSDP replaces parameters during a pass.
+            return not any(each.requires_grad for each in self._model.parameters())
+        return False
+
     def drop_unassigned_experts(self) -> None:
         with self._lock:
             for key in self.weights.keys() - self._assigned_keys:

@@ -116,9 +116,9 @@ class PeerProcesses:
             time.sleep(_WORKER_POLL_SECONDS)
         return status
 
-    def collect_marker_values(self, suffix: str) -> list[str]:
+    def collect_marker_values(self, suffix: str) -> dict[int, str]:
         """Waits until each available process has a client whose model id continues with `suffix`,
-        and returns the remainders of those ids."""
+        and returns the remainders of those ids by rank."""
         deadline = time.monotonic() + _MARKER_TIMEOUT
         while True:
             status = self._wait_for_status(deadline)
@@ -126,7 +126,7 @@ class PeerProcesses:
             ranks = values.keys() - set(status["absent_workers"])
             late_ranks = {rank for rank in ranks if not values[rank]}
             if not late_ranks:
-                return [values[rank][-1] for rank in ranks]
+                return {rank: values[rank][-1] for rank in ranks}
             if time.monotonic() > deadline:
                 raise Error(
                     f"the processes of ranks {sorted(late_ranks)} have not connected a client"

@@ -14,6 +14,7 @@ from hulmesh.transformers._processes import PeerProcesses
 # In a model id, before one comma-separated mask for each layer. An unknown mask is empty.
 _MASKS_SUFFIX = " with requires_grad "
 _LATE_MASKS_SUFFIX = " with late requires_grad "  # For a host that has missed the preparation.
+_FROZEN_COLUMN = ",frozen"  # After the masks of a process that trains no parameter.
 _REFRESH_SECONDS = 0.25
 
 
@@ -30,6 +31,11 @@ def _find_receivers(rank: int, status: ReplicaStatus) -> set[int]:
         for receiver in prepared_hosts
         if rank in hosts and receiver not in hosts
     }
+
+
+def _find_current_hosts(status: ReplicaStatus, layer: int) -> set[int]:
+    """Returns the current hosts of the experts that a rank has or prepares in `layer`."""
+    return {host for hosts in status.hosts[layer % len(status.hosts)] for host in hosts}
 
 
 class TrainableFlagExchange:
@@ -69,14 +75,20 @@ class TrainableFlagExchange:
         if status.prepared_slots:
             self._prepared_receivers = _find_receivers(rank, status) if has_selection else set()
             text = _format_masks(masks if has_selection else [None] * len(masks))
+            if has_selection and not any(masks) and self._experts.is_fully_frozen():
+                text += _FROZEN_COLUMN
             self._publish_masks(_MASKS_SUFFIX, text)
-            texts = self._peers.collect_marker_values(_MASKS_SUFFIX) if layers else []
-            for layer in self._copy_peer_flags(layers, texts):
+            texts = self._peers.collect_marker_values(_MASKS_SUFFIX) if layers else {}
+            for layer in self._copy_peer_flags(layers, list(texts.values())):
                 if not self._experts.is_fully_trainable(layer):
                     raise Error(
                         f"the other processes' experts of MoE layer {layer} differ in "
                         "requires_grad, so a process without experts there cannot get any"
                     )
+                # A process that only evaluates has made no selection of experts.
+                hosts = _find_current_hosts(status, layer) & texts.keys()
+                hosts = {host for host in hosts if not texts[host].endswith(_FROZEN_COLUMN)}
+                self._copy_peer_flags([layer], [texts[host] for host in hosts])
             return
         receivers, self._prepared_receivers = self._prepared_receivers, set()
         if receivers and receivers & self._peers.find_unavailable_ranks():
