@@ -1,7 +1,6 @@
 """A process of a parallelized model serves until the others have finished or died."""
 
 import contextlib
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -216,7 +215,6 @@ def test_process_that_only_serves_is_no_stuck_step():
 
 EXITING_SCRIPT = """
 sys.path.insert(0, sys.argv[1])
-original_exit = sys.exit
 import contextlib, hulmesh.transformers, transformers_support
 model = transformers_support.create_model()
 parallelism = hulmesh.transformers.parallelize(model).expert_parallelism
@@ -232,14 +230,8 @@ parallelism.close = lambda wait: (print(wait), close_model(wait))
         ("(lambda: sys.exit(1))()", False),
         ("sys.exit(0)", True),
         ("with contextlib.suppress(SystemExit): sys.exit(1)\nraise SystemExit(0)", True),
-        ("raise SystemExit(1)", False),
-        ("try: sys.exit(1)\nfinally: model.eval()", False),
-        ("try: exit(1)\nexcept SystemExit as error: assert error.code == 1", True),
-        ("try: sys.exit(1)\nexcept SystemExit as error: error.code = 0; raise", True),
         pytest.param(
-            "original_exit(1)",
-            False,
-            marks=pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reason="CN84"),
+            "raise SystemExit(1)", False, marks=pytest.mark.xfail(strict=True, reason="CN84")
         ),
     ],
 )

@@ -14,23 +14,23 @@ Python discards a `SystemExit` before it runs the handlers of `atexit`, so the e
 
 ## Fix
 
-Importing `hulmesh.transformers` replaces the attribute `code` of `SystemExit` with a property. A read without a Python caller is the interpreter's, for an uncaught exception, and gives the exit code.
-Python 3.11 creates no exception object for a `sys.exit` that meets no handler, so there a wrapper of `sys.exit` adds one.
+Importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and none of its callers has run another instruction since.
 
 ## What remains
 
-In Python 3.11, a `sys.exit` that was looked up before that import, and is outside any `try` or `with` block, counts as a success. An example is `sys.exit(main())` if `main` has the import.
-Only a trace function would see it, which slows all Python code and displaces debuggers. A subclass of `SystemExit` that defines `code` in its class also counts as a success.
+`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper, and one inside a `try` block may count as caught. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
 
 ## Failed attempts
 
 Testing only that the program had not returned took a caught error code, followed by `raise SystemExit(0)`, for a failure.
-Testing that the callers of `sys.exit` had run no further instruction missed `raise SystemExit(1)`, the built-in `exit`, and a `finally` block.
+
+Commit 8264335 replaced the attribute `code` of the built-in `SystemExit` with a property that recorded the interpreter's own read. That saw `raise SystemExit(1)`, `exit` and exits through `finally`, but in Python 3.11 still
+not an earlier lookup of `sys.exit`. It was undone in review: CPython forbids changes of built-in types, so the import had to write the type's dictionary through `gc` and `ctypes`, in every user's process, for a hang that a `with` block avoids.
 
 ## Cost
 
-The import modifies a built-in type, through CPython's API. In Python 3.11, `sys.exit` is a Python function.
+`sys.exit` is a Python function.
 
 ## Test
 
-`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/test_python_torch_serving.py`, with an expected failure for the earlier lookup.
+`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/test_python_torch_serving.py`, an expected failure with `raise SystemExit(1)`.

@@ -1,61 +1,34 @@
 """Tells an exit handler whether its process fails.
 
-Python gives a handler no access to the exit code. Before it runs the handlers, it reads `code` of
-the uncaught `SystemExit`, so this module replaces that attribute with a recording property.
+Python gives a handler no access to the exit code, so this module wraps `sys.exit`.
 """
 
-import atexit
-import ctypes
 import functools
-import gc
 import sys
+import threading
+import traceback
+from types import FrameType
 from typing import Any, NoReturn
 
 from hulmesh.client import is_failure
 
-_exit_code: object = None
+_original_exit = sys.exit
+# The callers of the main thread's latest `sys.exit`, if it had an error code, with the offsets of
+# their instructions.
+_failing_calls: list[tuple[FrameType, int]] = []
 
 
-def _replace_code_descriptor(descriptor: object) -> None:
-    """`setattr` rejects a built-in type."""
-    (attributes,) = gc.get_referents(vars(SystemExit))
-    previous_descriptor = attributes["code"]  # The attribute cache has a borrowed reference to it.
-    attributes["code"] = descriptor
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
-    del previous_descriptor
+@functools.wraps(_original_exit)
+def _record_exit(status: Any = None, /) -> NoReturn:
+    if threading.current_thread() is threading.main_thread():
+        _failing_calls.clear()
+        if is_failure(SystemExit(status)):
+            _, *callers = traceback.walk_stack(sys._getframe())
+            _failing_calls.extend((frame, frame.f_lasti) for frame, _line_number in callers)
+    _original_exit(status)
 
 
-def _wrap_code_attribute() -> None:
-    original = vars(SystemExit)["code"]
-
-    def record_code(error: SystemExit) -> object:
-        global _exit_code
-        code = original.__get__(error)
-        if sys._getframe().f_back is None:  # The caller is the interpreter, so `error` is uncaught.
-            _exit_code = code
-        return code
-
-    _replace_code_descriptor(property(record_code, original.__set__, original.__delete__))
-    atexit.register(_replace_code_descriptor, original)  # The type outlives this module.
-
-
-def _wrap_exit_function() -> None:
-    """Python 3.11 creates the `SystemExit` object of `sys.exit` only for an exception handler."""
-    original = sys.exit
-
-    @functools.wraps(original)
-    def exit_through_handler(status: Any = None, /) -> NoReturn:
-        try:
-            original(status)
-        except SystemExit:
-            raise
-
-    sys.exit = exit_through_handler
-
-
-_wrap_code_attribute()
-if sys.version_info < (3, 12):
-    _wrap_exit_function()
+sys.exit = _record_exit
 
 
 def is_process_failing() -> bool:
@@ -64,5 +37,8 @@ def is_process_failing() -> bool:
 
 
 def is_interpreter_failing() -> bool:
-    """In a handler of `atexit`."""
-    return is_failure(SystemExit(_exit_code)) or is_process_failing()
+    """In a handler of `atexit`. A caller that has advanced may have caught the `SystemExit`."""
+    has_error_code = bool(_failing_calls) and all(
+        frame.f_lasti == offset for frame, offset in _failing_calls
+    )
+    return has_error_code or is_process_failing()
