@@ -18,6 +18,30 @@ every token. The [manual](../docs/performance.md#this-version-against-030) has t
 - The comparisons of 87efc10 and 61f88a1 lost up to 41 CPU seconds a run to the hypervisor, so the manual keeps a8f6867's figures for the cases that are bound by the CPUs.
 - With only 40 steps, which include the start, `decode/small` had 24,200-38,800 tokens a second on 12f748c, against 39,900-41,800. With 400 the ranges overlap.
 
+## The manual's large steps
+
+615ae9a alternated with 76cbcc3 on a host without AVX-512. Each run had all cases, and took 4 to 5 minutes. The CPUs waited for the hypervisor for 243, 121 and 28 s in the runs of 615ae9a,
+and for 145, 4 and 2 s in those of 76cbcc3, so the third pair compares best. Times are those of the mean step, in seconds. The recorded traffic had seed 31.
+
+| Case | 615ae9a | 76cbcc3 |
+|---|---|---|
+| `reference` | 0.92, 1.03, 0.91 | 1.01, 0.92, 0.95 |
+| `--compression off` | 1.18, 1.19, 1.18 | 1.20, 1.20, 1.22 |
+| `--no-fsync` | 0.89, 1.05, 0.86 | 0.96, 0.90, 0.91 |
+| `--expert-mode client` | 1.15, 1.50, 1.15 | 1.33, 1.06, 1.08 |
+| `--link-rate 80Mbit` | 0.95, 1.14, 0.82 | 0.86, 0.81, 0.84 |
+| `--torus 10x10x10` | 3.04, 2.48, 2.54 | 3.35, 2.63, 2.64 |
+| `--hidden 7168 --link-rate 100Mbit --retain-steps 2 --steps 6` | 6.46, 5.03, 5.44 | 5.85, 5.28, 4.97 |
+| Recorded traffic, one machine an expert | 1.69, 1.68, 1.66 | 1.78, 1.77, 1.75 |
+| Recorded traffic, 160 slots | 1.06, 0.89, 0.87 | 1.21, 1.04, 1.05 |
+| Recorded traffic, 512 slots | 1.18, 0.70, 0.69 | 1.06, 0.97, 0.97 |
+| `balanced` | 0.94, 0.88, 0.66 | 0.93, 0.83, 0.83 |
+| `reference --rebalance-slots 512`, steps 10 to 21 | 0.88, 0.89, 0.69 | 1.09, 1.06, 1.05 |
+
+- The earlier comparisons had only `reference`, and missed the largest cost: cases with replicas take 20-50% longer in the third pair. Rebalancing now makes `reference` slower on this host, not faster.
+  Their busiest links carry 2-24% less, which points to NW11's holding and stretching of steps. That was not isolated.
+- The second run of 615ae9a with client-hosted experts had 3,757 unexplained refusals in its first step. All runs of 76cbcc3 verified every token.
+
 ## Faults on 1,000 processes
 
 A history checker that is not the project's ran on an idle host, for 70 s with each of three seeds. The faults were kills of the root, of several machines
