@@ -252,6 +252,9 @@ def test_rebalancer_replaces_an_exited_process_beside_an_absent_one(tmp_path, fa
 
     options = {"is_negated": False, "rank_count": 3, "rebalance_slots": 16}
     with start_job(tmp_path, **options) as (cluster, model, owner):
+        for _ in range(2):  # The access prevents rank 1's replacement, and changes no weight.
+            print(file=owner.stdin, flush=True)
+            assert owner.stdout.readline() == "overwritten\n"
         exiting_model = parallelize_rank(tmp_path, cluster, 2, 3)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(exiting_model.expert_parallelism.close, wait=False)
