@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 its time, and the [manual](../README.md#documentation) describes today's.
 
 [bugs/](bugs) has one file for each bug: its finder, symptom, cause, fix, cost and test. The prefixes are ST (storage), PL (placement),
-OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring).
+OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 and K7 are limits of the design.
 
 ## Jobs, commit and membership
 

@@ -64,7 +64,7 @@ One run with 64 hosts and 256 machines, on 32 overloaded cores and with a median
 1.2 s with 91 ms, the spare 5.3 s with 117 ms, and the move 5.2 s with 74 ms.
 
 The history checker's stage `changes` passed with seeds 1 and 2, and so did a spare, a move and a rotation on 512 machines in 4 hosts, each with a crash.
-Clusters that versions 0.1.0 and 0.2.0 had created on three hosts were upgraded, rotated and given a spare by hand. Nothing here ran on separate hosts.
+Clusters that versions 0.1.0 and 0.2.0 had created on three hosts were upgraded, rotated and given a spare outside the test suite. Nothing here ran on separate hosts.
 
 ## The rate of polls
 

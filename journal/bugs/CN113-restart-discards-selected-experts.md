@@ -1,4 +1,4 @@
-# CN113: the only process with trained experts restarts with the initial ones
+# CN113: the only process with trained experts restarts with the initial ones (partly open)
 
 ## Found by
 

@@ -21,8 +21,8 @@ After a backward pass, background calls of the experts wait until an optimizer h
 An update that the process does not announce cannot be awaited: one without a backward pass, or after `model.eval()` or the optimizer's step. Until
 that update, the process behaves like one that never changes its experts, and which must serve at once. Such programs need a barrier.
 
-That proof does not cover the timeout. A process whose optimizer step is more than half of `timeout` late logs a warning and serves its old experts.
-With `timeout=16` and a delay of 12 s, the other process's logits were 47% off, without an error.
+That proof does not cover the timeout. At first, a process whose optimizer step was more than half of `timeout` late served its old experts.
+With `timeout=16` and a delay of 12 s, the other process's logits were 47% off, without an error. Since CN62, it refuses the tokens.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# CN61: the evaluation of a parallelized model waits for an update that never comes
+# CN61: the evaluation of a parallelized model waits for an update that never comes (partly open)
 
 ## Found by
 

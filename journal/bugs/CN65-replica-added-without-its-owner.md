@@ -1,4 +1,4 @@
-# CN65: a replica that is added while its owner is absent has the checkpoint's weights
+# CN65: a replica that is added while its owner is absent has the checkpoint's weights (partly open)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# CN71: the result of a finished step waits for the expert calls of later steps
+# CN71: the result of a finished step waits for the expert calls of later steps (partly open)
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# CN84: `sys.exit` with an error code hangs the job of a parallelized model
+# CN84: `sys.exit` with an error code hangs the job of a parallelized model (partly open)
 
 ## Found by
 

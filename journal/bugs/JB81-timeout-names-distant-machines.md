@@ -1,4 +1,4 @@
-# JB81: a timeout names distant machines, not the late rank
+# JB81: a timeout names distant machines, not the late rank (open)
 
 ## Found by
 

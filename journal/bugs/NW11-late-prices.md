@@ -1,4 +1,4 @@
-# NW11: steps of few round trips miss the load promise
+# NW11: steps of few round trips miss the load promise (partly open)
 
 Open. Most misses are gone, and the counts below remain.
 

@@ -1,4 +1,4 @@
-# NW12: batches of at most 8 tokens miss the load promise
+# NW12: batches of at most 8 tokens miss the load promise (partly open)
 
 Open. With compression, about one step in ten still misses.
 

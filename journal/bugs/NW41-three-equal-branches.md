@@ -23,4 +23,4 @@ Backups gather in the preferred branch. Another branch still wins if the preferr
 
 ## Test
 
-`MembershipTieTest.PreferredOneOfThreeEqualBranchesContinues` and `CrashDomainsTest.PartThatContinuesHasOneOfAnyTwoDomains`.
+`MembershipTieTest.PreferredOneOfThreeEqualBranchesContinues` and `RandomGraphTest.HoldersSurviveEachCrashThatAnyUsableHoldersSurvive`.

@@ -1,4 +1,4 @@
-# NW8: oversubscribed CPUs evict a live machine
+# NW8: oversubscribed CPUs evict a live machine (partly open)
 
 Fixed within a host, and between hosts where a real-time priority is permitted. The rest cannot be fixed.
 
