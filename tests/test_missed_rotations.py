@@ -197,3 +197,27 @@ def test_first_rotation_can_be_abandoned_before_the_etcd_host_has_begun(hosts, t
     )
     assert list(tmp_path.glob("*/credentials.alternate")) == []
     hosts.run_step("b")
+
+
+def test_resumed_rotation_waits_for_an_etcd_host_that_has_abandoned_it(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=4", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.create_credentials("new_keys")
+    hosts.create_credentials("next_keys")
+    hosts.rotate("abcd", "new_keys")
+
+    def record_first_stage(name, lagging_hosts):
+        process = hosts.run(name, *make_rotation(hosts, "next_keys", 2), check=False)
+        return f"such as {lagging_hosts};" in process.stderr
+
+    def delete_alternate():
+        hosts.assert_refused("c", "after 1 s", *make_rotation(hosts, "new_keys", 1))
+        return not (tmp_path / "c/credentials.alternate").exists()
+
+    wait_until(lambda: record_first_stage("a", "b, c, d"))
+    wait_until(lambda: record_first_stage("b", "c, d"))
+    wait_until(lambda: record_first_stage("c", "d"))
+    wait_until(delete_alternate)
+    hosts.assert_refused("d", "1 hosts, such as c;", *make_rotation(hosts, "next_keys", 5))
+    hosts.rotate("abcd", "next_keys")
+    hosts.run_step("c")

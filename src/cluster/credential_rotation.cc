@@ -111,7 +111,11 @@ class CredentialRotator {
     if (stage != RotationStage::kNotBegun) RestartOutdatedMembers(stage);
     // Until it has finished, a late host keeps its record for ListPossiblyLinkedHosts.
     const bool is_late = stage != RotationStage::kFinished && HasClusterFinished();
-    if (!is_late) PublishStage(stage);
+    if (is_late) {
+      ResetAbandonedStage();
+    } else {
+      PublishStage(stage);
+    }
     // Unless this read finds the last barrier, RequireNoPartialRotations on the other hosts finds
     // the record.
     if (stage == RotationStage::kNotBegun) return is_late || HasClusterFinished();
@@ -312,6 +316,20 @@ class CredentialRotator {
     }
     Retry([&] {
       GetGateway().WriteKeys({{MakeHostKey(deployment_.local_host_index), record}});
+      return "";
+    });
+  }
+
+  // If the others resume the rotation that this host abandons, their barriers must wait for it.
+  void ResetAbandonedStage() {
+    const std::string key = MakeHostKey(deployment_.local_host_index);
+    Retry([&] {
+      const RotationRecord record = ParseRecord(GetGateway().ReadKeys(key)[key].value);
+      if (IsPartialRotation(record) && record.target_fingerprint != target_.GetFingerprint()) {
+        GetGateway().WriteKeys({{key, fmt::format("{} {} {}", record.target_fingerprint,
+                                                  static_cast<int>(RotationStage::kNotBegun),
+                                                  record.previous_fingerprint)}});
+      }
       return "";
     });
   }
