@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import gc
+import threading
 from pathlib import Path
 from unittest import mock
 
@@ -233,18 +234,62 @@ def test_hook_runs_once_after_a_custom_function_that_accumulates_by_itself(layer
     assert hook.call_count == 1 and layer.weight.grad.tolist() == [1] * 64
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN98: the hooks are compiled")
-def test_hook_runs_once_under_compiled_autograd(layer):
+def test_hooks_of_selected_inputs_run_once_for_two_calls(layer):
+    hook = mock.Mock(return_value=None)
+    layer.weight.register_hook(lambda gradient: gradient.clamp(max=1.5))
+    layer.weight.register_post_accumulate_grad_hook(hook)
+    (layer(make_rows()) + layer(make_rows())).sum().backward(inputs=[layer.weight])
+    assert hook.call_count == 1 and layer.weight.grad.tolist() == [1.5] * 64
+
+
+def test_overlapping_passes_of_two_threads_restore_a_hook(layer):
+    def pause_first_pass():
+        is_paused.set()
+        may_resume.wait(60)
+
+    def finish_first_pass():
+        may_resume.set()
+        thread.join()
+
+    is_paused, may_resume = threading.Event(), threading.Event()
+    hook = mock.Mock(return_value=None)
+    layer.weight.register_hook(hook)
+    first_loss = layer(Identity.apply(make_rows(), pause_first_pass)).sum()
+    thread = threading.Thread(target=first_loss.backward)
+    thread.start()
+    assert is_paused.wait(60)
+    layer(Identity.apply(make_rows(), finish_first_pass)).sum().backward()
+    assert hook.call_count == 2 and list(layer.weight._backward_hooks.values()) == [hook]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", ["plain", "custom"])
+def test_expert_gets_its_gradient_under_compiled_autograd(layer, kind):
+    configure_expert(layer, kind)
+    try:
+        with pytest.importorskip("torch._dynamo.config").patch(compiled_autograd=True):
+            run_backward = torch.compile(lambda loss: loss.backward(), backend="aot_eager")
+            run_backward(layer(make_rows()).sum())
+    finally:
+        torch.compiler.reset()
+    assert layer.weight.grad is not None and layer.weight.grad.tolist() == [1] * 64
+
+
+@pytest.mark.parametrize(
+    "expert",
+    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, reason="CN98: no hook is skipped"))],
+)
+def test_hook_runs_once_under_compiled_autograd(layer, expert):
     gradients = []
     layer.weight.register_hook(lambda gradient: gradients.append(gradient))
-    loss = layer(make_rows()).sum()
+    loss = layer(make_rows(), expert).sum()
     compiled_autograd = pytest.importorskip("torch._dynamo.compiled_autograd")
     try:
         with compiled_autograd._enable(lambda graph: graph):
             loss.backward()
     finally:
         torch.compiler.reset()
-    assert len(gradients) == 1
+    assert len(gradients) == (1 if expert == 0 else 0)
 
 
 def test_trace_records_an_autograd_function_that_calls_exchange(layer):

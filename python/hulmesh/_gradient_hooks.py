@@ -35,8 +35,13 @@ def _wrap_hooks(table: Any, is_skipped: Callable[..., bool], owner: object) -> I
         yield
     finally:
         for key, wrapper in wrappers.items():
-            if table.get(key) is wrapper:
+            hook = table.get(key)
+            if hook is wrapper:
                 table[key] = wrapper.hook
+            while isinstance(hook, _ConditionalHook):  # Another thread's pass may end later.
+                if hook.hook is wrapper:
+                    hook.hook = wrapper.hook
+                hook = hook.hook
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """Makes the experts' parameters autograd inputs of an exchange."""
 
 import inspect
+import sys
 import traceback
 import warnings
 from typing import Any
@@ -10,6 +11,12 @@ import torch
 from hulmesh._autograd_graphs import list_accumulators, list_leaves
 from hulmesh._gradient_hooks import require_hooks, skip_hooks_without_gradient, skip_tensor_hooks
 from hulmesh._gradients import Tensors, make_link
+from hulmesh._torch_support import run_eagerly
+
+
+def _is_autograd_compiled() -> bool:
+    module = sys.modules.get("torch._dynamo.compiled_autograd")
+    return getattr(module, "in_compiled_autograd_region", False)
 
 
 def _has_reducer_hooks(parameters: Tensors) -> bool:
@@ -72,6 +79,7 @@ class ParameterInputs:
                     stacklevel=1,
                 )
 
+    @run_eagerly
     def compute_gradients(
         self, outputs: Tensors, gradients: Tensors, leaves: Tensors, expert_nodes: list[Any]
     ) -> list[torch.Tensor | None]:
@@ -81,11 +89,15 @@ class ParameterInputs:
         if is_selective:
             selected, is_captured = self._select_parameters()
             parameters = [each for each in parameters if each in selected]
-        needs_nested_accumulation = (
-            self._has_placeholders
-            or any(each._backward_hooks for each in parameters)
-            or not (is_selective or self._has_only_known_nodes(expert_nodes))
+        has_tensor_hooks = any(each._backward_hooks for each in parameters)
+        needs_nested_accumulation = self._has_placeholders or (
+            has_tensor_hooks and not set(parameters) <= set(self.inputs)
+            if is_selective
+            else has_tensor_hooks or not self._has_only_known_nodes(expert_nodes)
         )
+        # Compiled autograd reads each `grad` before its pass, and overwrites a nested accumulation.
+        if self._accumulators and _is_autograd_compiled():
+            needs_nested_accumulation = False
         targets = leaves + parameters
         # The caller's pass runs each accumulator again, and a reducer's hook cannot be skipped.
         if needs_nested_accumulation and not is_captured and not self._has_reducer_hooks:
