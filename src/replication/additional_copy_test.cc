@@ -84,6 +84,38 @@ TEST(AdditionalCopyTest, BackupWaitsForEachPartAlsoInANewEpoch) {
   }
 }
 
+// Hosts of 32 machines in a ring.
+ClusterConfig MakeHostRingConfig(int host_count) {
+  ClusterConfig config = MakeTestConfig(fmt::format("8x4x{}", host_count));
+  for (int id = 0; id < config.GetMachineCount(); ++id) config.host_indexes.push_back(id / 32);
+  return config;
+}
+
+void ExpectConfirmationBesideStalledHosts(TestStoreCluster& cluster, const std::set<int>& hosts) {
+  for (int id = 0; id < std::ssize(cluster.machines); ++id) {
+    if (hosts.contains(id / 32)) cluster.machines[id].disk.SetSyncDelay(1h);
+  }
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, /*rank=*/0, /*row_count=*/5);
+  cluster.Run(1500ms);
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
+TEST(AdditionalCopyTest, BackupDoesNotTryEachStalledDiskOfALargePart) {
+  ClusterConfig config = MakeHostRingConfig(6);
+  for (const int host : config.host_indexes) config.rack_indexes.push_back(host % 3);
+  TestStoreCluster cluster(config);
+  ExpectConfirmationBesideStalledHosts(cluster, {3, 4});
+}
+
+TEST(AdditionalCopyTest, StalledHostThatIsAWholePartBlocksNoStep) {
+  TestStoreCluster cluster(MakeHostRingConfig(4));
+  for (int id = 96; id < 128; ++id) cluster.Kill(id);
+  cluster.BeginEpoch();
+  cluster.Run();
+  ExpectConfirmationBesideStalledHosts(cluster, {2});
+}
+
 enum class DiskFault : std::uint8_t { kSlowSync, kFull };
 
 // Returns a call whose backup of rank 1 is confirmed despite `fault` on the disks of `machines`.

@@ -129,7 +129,7 @@ void BackupHolder::Poll(Time now) {
   }
   if (now < GetReportTime()) return;
   for (const Confirmation& confirmation : confirmations_) {
-    send_status(confirmation, BackupStatus::kSyncing);
+    if (copies_.contains(confirmation.id.call)) send_status(confirmation, BackupStatus::kSyncing);
   }
   report_time_ = now + (now - confirmations_.front().request_time) / 4;
 }
@@ -230,6 +230,8 @@ void BackupHolder::RequestDueSync(Time now) {
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
   if (!is_due) return;
   const SyncTicket ticket = store_.GetLog().RequestSync();
+  // The backoff of earlier reports must not delay the replacement of these copies.
+  report_time_ = std::min(report_time_, now + kSlowSyncTime);
   for (Confirmation& confirmation : deferred_confirmations_) {
     confirmation.ticket = ticket;
     confirmation.request_time = now;

@@ -1,6 +1,7 @@
 #include "replication/backup_source.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "replication/decided_calls.h"
@@ -16,6 +17,9 @@ constexpr std::size_t kRowMessageHeadBytes = 46;
 // one something to free.
 constexpr int kMinReclamationCount = 2;
 constexpr int kMaxReclamationCount = 8;
+// Of full or slow holders, after which a backup leaves its missing crash domains to a repair. Each
+// costs a round trip or a sync's timeout, and the avoidance of the first would expire meanwhile.
+constexpr int kMaxFailedHolderCount = 3;
 // Writing this much costs a disk about as much as a sync does.
 constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
 
@@ -64,6 +68,7 @@ void BackupSource::EndEpoch() {
   std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
   for (auto& [call, backup] : backups_) {
     backup.full_disks = {};
+    backup.failed_holder_count = 0;
     backup.is_awaiting_space = false;
     for (Holder& holder : backup.holders) holder.state = HolderState::kAwaitingInventory;
   }
@@ -225,6 +230,7 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
 
 void BackupSource::AddCrashDomainHolders(Backup& backup, HolderState state,
                                          std::span<const MachineId> first_candidates) {
+  if (backup.failed_holder_count >= kMaxFailedHolderCount) return;
   while (policy_.LacksCrashDomain(backup.ListHolders())) {
     const auto holder = SelectHolder(backup, first_candidates, /*accepts_slow_disk=*/false);
     if (!holder || !policy_.AddsCrashDomain(backup.ListHolders(), *holder)) return;
@@ -252,6 +258,20 @@ std::optional<MachineId> BackupSource::SelectHolder(const Backup& backup,
                               accepts_slow_disk);
 }
 
+std::optional<MachineId> BackupSource::SelectReplacement(const Backup& backup,
+                                                         MachineId slow_holder) const {
+  const std::vector<MachineId> candidates = SortNearbyCandidates(backup);
+  std::vector<MachineId> slow_disks = slow_disks_.ListAvoidedDisks();
+  std::ranges::copy_if(all_candidates_, std::back_inserter(slow_disks), [&](MachineId machine) {
+    return config_.host_indexes.empty() ||
+           config_.host_indexes[machine] == config_.host_indexes[slow_holder];
+  });
+  const std::optional<MachineId> holder =
+      policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
+                           {backup.full_disks, slow_disks}, /*accepts_slow_disk=*/false);
+  return holder ? holder : SelectHolder(backup, candidates, /*accepts_slow_disk=*/false);
+}
+
 void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState state) {
   const auto replaced = std::ranges::find(backup.holders, machine, &Holder::machine);
   if (replaced != backup.holders.end()) {
@@ -268,13 +288,13 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
 void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
   if (policy_.IsSufficient(backup.ListConfirmedHolders())) {
     holder.is_replaced = true;
+    ++backup.failed_holder_count;
     return ConfirmIfComplete(backup);
   }
   // One replacement at a time: on a shared device, each further copy would slow all the others.
   if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
   holder.is_replaced = true;
-  if (const std::optional<MachineId> machine =
-          SelectHolder(backup, SortNearbyCandidates(backup), /*accepts_slow_disk=*/false)) {
+  if (const std::optional<MachineId> machine = SelectReplacement(backup, holder.machine)) {
     AddHolder(backup, *machine, HolderState::kAwaitingInventory);
   } else {
     holder.is_replaced = false;
@@ -306,6 +326,7 @@ void BackupSource::ConfirmIfComplete(Backup& backup) {
 
 void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
                                          const BackupReply& reply) {
+  ++backup.failed_holder_count;
   if (reply.status == BackupStatus::kDiskSlow) {
     slow_disks_.AvoidDisk(machine);
   } else {

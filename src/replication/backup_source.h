@@ -60,6 +60,7 @@ class BackupSource {
     ResultSummary summary;
     std::vector<Holder> holders;
     MachineSet full_disks;
+    int failed_holder_count = 0;  // Those that were full or slow in this epoch.
     MachineId last_full_disk = kNoMachine;
     std::uint64_t free_bytes = 0;                // Of `last_full_disk`.
     int reclamation_count = 0;                   // That it has requested.
@@ -82,13 +83,17 @@ class BackupSource {
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
                                 std::span<const MachineId> preferred_holders = {});
   // Adds a holder, beyond `copy_count`, in each crash domain that lacks one and has a disk that is
-  // neither full nor slow. Requires sufficient holders.
+  // neither full nor slow, unless too many holders have failed. Requires sufficient holders.
   void AddCrashDomainHolders(Backup& backup, HolderState state,
                              std::span<const MachineId> first_candidates);
   [[nodiscard]] std::vector<MachineId> SortNearbyCandidates(const Backup& backup) const;
   [[nodiscard]] std::optional<MachineId> SelectHolder(const Backup& backup,
                                                       std::span<const MachineId> first_candidates,
                                                       bool accepts_slow_disk) const;
+  // Prefers another host to the crash domain of `slow_holder`, since machines often share a disk
+  // and a backup gets only one replacement.
+  [[nodiscard]] std::optional<MachineId> SelectReplacement(const Backup& backup,
+                                                           MachineId slow_holder) const;
   void AddHolder(Backup& backup, MachineId machine, HolderState state);
   void ReplaceRefusingHolder(Backup& backup, MachineId machine, const BackupReply& reply);
   // Adds holders until they suffice, or else has space reclaimed for them, or else fails the

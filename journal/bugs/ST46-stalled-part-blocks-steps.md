@@ -1,0 +1,25 @@
+# ST46: steps wait for, or fail beside, a part whose disks stall
+
+## Found by
+
+Independent testing of the fix of ST41.
+
+## Symptom
+
+On 4x4x6 with three interleaved racks and two stalled hosts, a step took 18-22 s instead of 0.02 s; ST41's fix caused that. On `mesh:2x2x3` with one stalled host, each step timed out; version 0.3.0 took 0.2 s.
+
+## Cause
+
+A backup tried each machine of the stalled part in turn. And its only replacement of a slow holder came from the same part, which was the same host and disk.
+
+## Fix
+
+After three full or slow holders, a backup leaves its missing parts to a repair; it still needs `--copies` synced holders. A replacement prefers another host. The backoff of a holder's reports no longer delays the report on a new copy.
+
+## Cost
+
+Such a step takes about 0.5 s, and its results are under-replicated until the repair. On `mesh:6x1x1`, each step waits while the stall lasts; version 0.3.0 delayed only the first. One of 12 took 2.65 s, for an unknown reason.
+
+## Test
+
+`BackupDoesNotTryEachStalledDiskOfALargePart` and `StalledHostThatIsAWholePartBlocksNoStep` in `src/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
