@@ -15,6 +15,7 @@ Each change of the serving hosts requested a search, which excluded only workers
 ## Fix
 
 A host that stops serving twice within a minute gets no expert from a search for twice the duration of its crash loop. A worker that is only busy with a load does not count. Repairs still use such a host, since it may be the only host with a free slot.
+A search ignores these backoffs if more than half of its hosts have one: two restarts of all workers would otherwise stop rebalancing, with the experts on a few hosts.
 
 ## Cost
 
@@ -22,4 +23,4 @@ After such a loop, its slots stay unused for 10 s to an hour. A new root counts 
 
 ## Test
 
-`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the test after it in `src/rebalancer/rebalancer_test.cc`.
+`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the two tests after it in `src/rebalancer/rebalancer_test.cc`.

@@ -276,13 +276,16 @@ HostConstraints Rebalancer::MakeConstraints() const {
 
 HostConstraints Rebalancer::MakeSearchConstraints() const {
   HostConstraints constraints = MakeConstraints();
-  for (const auto& [host, backoff] : crash_backoffs_) {
-    if (backoff.end_time) constraints.slot_limits[host] = 0;
-  }
   // A two-call job cannot use a replica outside its ranks.
   MachineSet targets = constraints.available_hosts;
   for (const HostGroup& job : host_.ListTwoCallRanks()) targets = targets & job.serving_hosts;
-  if (targets.IsEmpty()) return constraints;
+  if (targets.IsEmpty()) targets = constraints.available_hosts;
+  MachineSet stable_targets = targets;
+  for (const auto& [host, backoff] : crash_backoffs_) {
+    if (backoff.end_time) stable_targets.Erase(host);
+  }
+  // After restarts of most hosts, only a search spreads the experts that repairs have concentrated.
+  if (2 * stable_targets.GetCount() >= targets.GetCount()) targets = stable_targets;
   for (const MachineId machine : (constraints.available_hosts - targets).ToVector())
     constraints.slot_limits[machine] = 0;
   return constraints;

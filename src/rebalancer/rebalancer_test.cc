@@ -126,6 +126,21 @@ TEST_F(RebalancerTest, GivesNoExpertToHostsInACrashLoopUntilItHasEnded) {
   EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
 }
 
+TEST_F(RebalancerTest, UsesAllHostsAfterTwoRollingRestarts) {
+  MachineSet& members = driver_.GetState().view.members;
+  const MachineSet all_hosts = MachineSet::MakeFull(kMachineCount);
+  const MachineSet first_half = MachineSet::MakeFull(kMachineCount / 2);
+  RunSkewedSteps(1, 3);
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    members = restart_count % 2 == 0 ? first_half : all_hosts - first_half;
+    RunSkewedSteps(3, 3);
+    members = all_hosts;
+    RunSkewedSteps(5, 3);
+  }
+  EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
+  EXPECT_EQ(std::ranges::min(CountHostedExperts(GetHosts(), kMachineCount)), 1);
+}
+
 TEST_F(RebalancerTest, BusyWorkersAreInNoCrashLoop) {
   ClusterState& state = driver_.GetState();
   RunSkewedSteps(1, 3);
