@@ -5,6 +5,7 @@ import threading
 import pytest
 
 import hulmesh
+from python_support import wait_for_member_count
 from torch_support import torch
 from transformers_support import (
     compute_logits,
@@ -57,14 +58,31 @@ def test_check_waits_for_a_marker_that_reconnects_after_its_worker(monkeypatch):
     from hulmesh.transformers._processes import PeerProcesses, get_trained_model_id
 
     def make_status(lost_ranks):
-        worker = {"model_id": "model", "ranks": [0], "lost_ranks": []}
+        worker = {"job": 1, "model_id": "model", "ranks": [0], "lost_ranks": []}
         marker = worker | {"model_id": get_trained_model_id("model"), "lost_ranks": lost_ranks}
-        return {"jobs": [worker, marker], "dead_machines": []}
+        return {"jobs": [worker, marker | {"job": 2}], "dead_machines": []}
 
     peers, statuses = PeerProcesses(None, 1, 2, "model", 60), map(make_status, ([0], []))
     monkeypatch.setattr(peers, "_try_read_status", lambda: next(statuses))
     with pytest.raises(hulmesh.Error, match=r"ranks \[0\] have trained the experts"):
         peers.reject_trained_processes(timeout=0)
+
+
+def test_launch_does_not_wait_for_the_lost_marker_of_an_earlier_process():
+    def exit_during_outage(rank, model, barrier):
+        run_backward(model, rank)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+            wait_for_member_count(cluster, 2)
+
+    def check_rank(rank, model, barrier):
+        assert model.expert_parallelism._peers._marker_deadline is None
+
+    with start_model_cluster(3, [*range(8), -1]) as cluster:
+        run_model_ranks(cluster, exit_during_outage, [create_model() for _ in range(3)])
+        cluster.inject_fault("restart", machine=2)
+        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)])
 
 
 @pytest.mark.parametrize(

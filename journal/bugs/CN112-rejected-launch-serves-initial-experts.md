@@ -15,11 +15,11 @@ The second check for trained processes (CN24) needs all workers to be connected,
 ## Fix
 
 Until that check has passed, each expert call reads the status, and raises if a trained process is connected.
-A worker can reconnect before its process's marker, so the checks wait up to 5 s for a lost marker on a rank that has a process.
+A worker can reconnect before its process's marker, so the checks wait up to 5 s for a lost marker whose rank has a worker with a lower job id.
 
 ## Cost
 
-One read of the status for each expert call before `parallelize` returns. A launch can take 5 s longer if a trained process has died with its machine.
+One read of the status for each expert call before `parallelize` returns.
 
 ## Test
 

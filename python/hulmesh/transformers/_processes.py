@@ -204,14 +204,22 @@ class PeerProcesses:
         while True:
             status = self._wait_for_status(time.monotonic() + self._timeout)
             jobs = [job for job in status["jobs"] if job["model_id"] == trained_id]
-            lost_ranks = {rank for job in jobs for rank in job["lost_ranks"]}
             ranks = {rank for job in jobs for rank in set(job["ranks"]) - set(job["lost_ranks"])}
-            if ranks or lost_ranks.isdisjoint(self._find_marker_values(status, _TRAINED_SUFFIX)):
+            if ranks or not any(self._has_earlier_worker(status, job) for job in jobs):
                 return ranks
             self._marker_deadline = self._marker_deadline or time.monotonic() + _RECONNECT_TIMEOUT
             if time.monotonic() > self._marker_deadline:
                 return set()
             time.sleep(_RETURN_POLL_SECONDS)
+
+    def _has_earlier_worker(self, status: dict[str, Any], marker: dict[str, Any]) -> bool:
+        """A worker with a higher job id than `marker` belongs to a later process."""
+        return any(
+            (job["model_id"], job["ranks"]) == (self._model_id, marker["ranks"])
+            and job["job"] < marker["job"]
+            and not job["lost_ranks"]
+            for job in status["jobs"]
+        )
 
     def _wait_for_step(self, step: PendingStep) -> bool:
         """Returns whether `step` has ended before the status is due for a check."""
