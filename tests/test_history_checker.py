@@ -288,6 +288,34 @@ def test_loss_of_all_ranks_of_a_client_explains_only_a_join(recorded_history, re
     assert ("availability" in list_promises(history)) == (reason != "JOIN")
 
 
+@pytest.mark.parametrize(
+    ("worker_rank", "named_rank", "failure_count", "is_rebalancing", "expected_promises"),
+    [
+        (7, 7, 0, True, set()),
+        (7, 7, 1, True, set()),
+        (7, 7, 2, True, {"announcement"}),
+        (7, 6, 1, True, {"availability"}),
+        (0, 0, 0, True, {"announcement"}),
+        (7, 7, 1, False, {"announcement", "availability"}),
+    ],
+)
+def test_new_worker_without_experts_may_fail_one_later_step(
+    recorded_history, worker_rank, named_rank, failure_count, is_rebalancing, expected_promises
+):
+    history = copy.deepcopy(recorded_history)
+    history.header.is_rebalancing, history.header.window = is_rebalancing, 1
+    calls = [call for call in history.get_events(Call) if call.client == 0][:2]
+    for call in calls[:failure_count]:
+        call.status, call.failure_reason = FAILED, "OWNER_CHANGE"
+        call.message = f"the worker of rank={named_rank} was replaced"
+    start = calls[0].start - 10
+    death = Episode("worker_death", start, start + 1, announcement_count=1)
+    death.affected_hosts = [worker_rank]
+    placement = InstalledPlacement(0, [[0, 1, 2, 3, -1, -1, -1, -1]], [start] * 8)
+    history.events = [*calls, death, placement]
+    assert list_promises(history) & {"announcement", "availability"} == expected_promises
+
+
 def refuse_expert_of_crashed_machine(history):
     history.header.is_rebalancing = True
     call = history.get_events(Call)[0]

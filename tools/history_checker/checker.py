@@ -1,5 +1,6 @@
 """Judges a record against the promises of docs/guarantees.md. It needs no cluster."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -148,23 +149,57 @@ class HistoryChecker:
 
     def _check_announcements(self) -> Iterator[Violation]:
         """A join or a change of owner fails a step, and no more than the calls in flight."""
+        failed_calls = [call for call in self._calls if call.status == FAILED]
+        failures = [(call, self._find_worker_death(call)) for call in failed_calls]
         for episode in self._history.get_events(Episode):
             max_count = episode.announcement_count + self._count_possible_joins(episode)
             if max_count == 0 or episode.permits_failed_steps:
                 continue
             failure_counts = Counter(
                 call.client
-                for call in self._calls
-                if call.status == FAILED and episode.start <= call.end <= episode.end
+                for call, cause in failures
+                if cause is episode or (cause is None and episode.start <= call.end <= episode.end)
             )
             count = max(failure_counts.values(), default=0)
-            if not min(episode.announcement_count, 1) <= count <= max_count * self._header.window:
+            # A late failure for an earlier replacement announces this one too.
+            is_announced = any(episode.start <= call.end <= episode.end for call in failed_calls)
+            is_due = episode.announcement_count > 0 and not self._is_worker_unused(episode)
+            if (is_due and not is_announced) or count > max_count * self._header.window:
                 yield Violation(
                     "announcement",
                     episode.end,
                     f"a client has {count} failed calls for up to {max_count} joins or "
                     f"changes of owner, with window={self._header.window}",
                 )
+
+    def _find_worker_death(self, call: Call) -> Episode | None:
+        """With the rebalancer, returns the latest death of the worker that the failure of `call`
+        names. Its replacement fails a step only once it has an expert."""
+        match = re.search(r"the worker of rank=(\d+) was replaced", call.message)
+        if match is None or not self._header.is_rebalancing:
+            return None
+        deaths = [
+            episode
+            for episode in self.timeline.find_episodes(0, call.end)
+            if episode.kind == "worker_death"
+            and episode.announcement_count
+            and int(match[1]) in episode.affected_hosts
+        ]
+        return deaths[-1] if deaths else None
+
+    def _is_worker_unused(self, episode: Episode) -> bool:
+        """Returns whether the rebalancer may have left the new worker of `episode` without an
+        expert in one of the episode's last two calls."""
+        if episode.kind != "worker_death" or not self._header.is_rebalancing:
+            return False
+        start_times = sorted(call.start for call in self._calls if call.end <= episode.end)
+        start_time = min(start_times[-2:], default=episode.start)
+        machines = set(range(self._header.machine_count))
+        return any(
+            (np.reshape(row, (len(machines), -1))[episode.affected_hosts] < 0).all()
+            for rows in self.timeline.find_installed_placements(machines, start_time, episode.end)
+            for row in rows
+        )
 
     def _check_ownership(self) -> Iterator[Violation]:
         for attempt in self._history.get_events(CompetingWorker):
@@ -252,6 +287,7 @@ class HistoryChecker:
             ACKNOWLEDGED: True,
             FAILED: any(item.permits_failed_steps for item in episodes)
             or (call.failure_reason == "JOIN" and may_join)
+            or self._find_worker_death(call) is not None
             or (
                 call.failure_reason in ("JOIN", "OWNER_CHANGE")
                 and any(item.announcement_count for item in episodes)
