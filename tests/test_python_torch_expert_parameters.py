@@ -74,7 +74,7 @@ def test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_reje
     spawn_ranks(2, check_wrappers)
 
 
-def check_fsdp_after_drain(rank, checkpoint):
+def check_fsdp_after_drain(rank, checkpoint, ignores_modules):
     from torch.distributed.fsdp import FullyShardedDataParallel
 
     from hulmesh.transformers import parallelize
@@ -82,8 +82,11 @@ def check_fsdp_after_drain(rank, checkpoint):
     model = parallelize(checkpoint)
     with model.expert_parallelism as parallelism:
         options = {"device_id": torch.device("cpu"), "use_orig_params": True}
+        modules = [layer.mlp.experts for layer in model.model.layers]
         wrapper = FullyShardedDataParallel(
-            model, ignored_states=list_expert_parameters(model), **options
+            model,
+            ignored_states=modules if ignores_modules else list_expert_parameters(model),
+            **options,
         )
         compute_logits(wrapper, rank)
         torch.distributed.barrier()
@@ -98,9 +101,10 @@ def check_fsdp_after_drain(rank, checkpoint):
         assert_expert_gradients_are_plain(model, plain)
 
 
-def test_ignored_parameters_of_fsdp_do_not_prevent_training_after_a_move(tmp_path):
+@pytest.mark.parametrize("ignores_modules", [False, True])
+def test_ignored_parameters_of_fsdp_do_not_prevent_training_after_a_move(tmp_path, ignores_modules):
     create_model().save_pretrained(tmp_path)
-    spawn_ranks(2, check_fsdp_after_drain, tmp_path)
+    spawn_ranks(2, check_fsdp_after_drain, tmp_path, ignores_modules)
 
 
 def check_distributed_optimizers(rank):

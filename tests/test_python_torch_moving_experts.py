@@ -654,6 +654,11 @@ def test_first_expert_stays_frozen_while_the_peers_differ(checkpoint):
         if rank == 2:
             model.expert_parallelism.client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
             assert {each.requires_grad for each in list_expert_parameters(model)} == {False}
+            # The inherited flags must not reject a later change.
+            model.expert_parallelism.client.apply_placement([[*range(8), *[-1] * 4]])
+            wait_until(lambda: not model.expert_parallelism._experts.weights)
+            model.expert_parallelism.client.apply_placement([[*range(7), -1, 7, -1, -1, -1]])
+            assert {each.requires_grad for each in list_expert_parameters(model)} == {True}
 
     models = [create_model() for _ in range(3)]
     with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:

@@ -15,7 +15,7 @@ A process without experts inferred their `requires_grad` from the other paramete
 ## Fix
 
 The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ, except as in PL59.
-It then takes those of its new experts' previous hosts. An entirely frozen host does not count, since it only evaluates.
+It then takes those of its new experts' previous hosts. An entirely frozen host does not count, since it only evaluates. Such inherited flags reject no later change.
 
 If the receiver is unavailable at the switch, the experts' previous hosts show their flags until it is available, and it reads them before its load. They connect that late marker before they close the one of the preparation, and the receiver reads both.
 

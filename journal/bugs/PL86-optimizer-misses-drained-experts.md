@@ -14,7 +14,7 @@ CN3's check for dropped parameters ran only in a process with trainable experts,
 
 ## Fix
 
-A process without experts runs that check too. It first removes the dropped parameters from the ignored ones of `FullyShardedDataParallel`, whose references made it raise for good.
+A process without experts runs that check too. It first removes the dropped parameters and their modules from the ignored ones of `FullyShardedDataParallel`, whose references made it raise for good.
 
 A receiver records the optimizers that exist at the switch. Its next training pass raises if a gained trainable parameter is in no optimizer, and one of the recorded ones has another of its experts. If it had no experts, any parameter of the model counts.
 

@@ -7,6 +7,7 @@ import weakref
 import torch
 
 from hulmesh.errors import Error
+from hulmesh.transformers._wrappers import ExpertParameters
 
 
 def _select_outer_rows(tensor: torch.Tensor) -> torch.Tensor:
@@ -89,6 +90,14 @@ class DroppedParameters:
                 for entry in self._entries:
                     ignored_parameters.discard(entry.get_parameter())
                     names.pop(entry.get_parameter(), None)
+                ignored_modules = vars(wrapper).get("_ignored_modules", set())
+                ignored_modules -= set(filter(self._is_dropped_expert, ignored_modules))
+
+    def _is_dropped_expert(self, module: torch.nn.Module) -> bool:
+        if not isinstance(module, ExpertParameters):
+            return False
+        ids = set(map(id, module.get_weights().values()))
+        return any(id(each.get_parameter()) in ids for each in self._entries)
 
     def _count_trainable_references(self) -> int:
         return sum(each.is_trainable and each.is_referenced() for each in self._entries)

@@ -86,6 +86,8 @@ class LocalExperts:
         self.on_access: Callable[[], None] = lambda: None
         self._layer_experts: list[dict[int, ExpertParameters]] = [{} for _ in modules]
         self._hidden_keys: set[ExpertKey] = set()  # The model's parameters omit them.
+        # By layer, the trainable names that previous hosts gave to a fully trainable process.
+        self._inherited_names: dict[int, set[str]] = {}
         for layer, module in enumerate(modules):
             module.local_experts = LayerExperts(functools.partial(self._report_traversal, layer))
             module.local_experts.dtypes = dict.fromkeys(module.expert_shapes, self._source_dtype)
@@ -139,6 +141,17 @@ class LocalExperts:
         """Sets the flags of the first expert of `layer`; see `read_trainable_masks`."""
         names = enumerate(self._modules[layer].expert_shapes)
         self._modules[layer].trainable_names = {name for index, name in names if mask >> index & 1}
+        self._inherited_names.pop(layer, None)
+
+    def record_inherited_flags(self, layer: int) -> None:
+        self._inherited_names[layer] = set(self._modules[layer].trainable_names)
+
+    def reset_inherited_flags(self, layer: int) -> None:
+        """Makes the next expert of `layer` trainable again, unless the caller has set any flag."""
+        module = self._modules[layer]
+        is_inherited = self._inherited_names.get(layer) == module.trainable_names
+        if is_inherited and all(each.requires_grad for each in self._model.parameters()):
+            module.trainable_names = set(module.expert_shapes)
 
     def is_fully_trainable(self, layer: int) -> bool:
         """Returns whether a new expert of `layer` and all parameters require gradients."""

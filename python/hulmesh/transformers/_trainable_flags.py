@@ -80,6 +80,7 @@ class TrainableFlagExchange:
             self._publish_masks(_MASKS_SUFFIX, text)
             texts = self._peers.collect_marker_values(_MASKS_SUFFIX) if layers else {}
             for layer in self._copy_peer_flags(layers, list(texts.values())):
+                self._experts.reset_inherited_flags(layer)
                 if not self._experts.is_fully_trainable(layer):
                     raise Error(
                         f"the other processes' experts of MoE layer {layer} differ in "
@@ -89,6 +90,7 @@ class TrainableFlagExchange:
                 hosts = _find_current_hosts(status, layer) & texts.keys()
                 hosts = {host for host in hosts if not texts[host].endswith(_FROZEN_COLUMN)}
                 self._copy_peer_flags([layer], [texts[host] for host in hosts])
+                self._experts.record_inherited_flags(layer)
             return
         receivers, self._prepared_receivers = self._prepared_receivers, set()
         if receivers and receivers & self._peers.find_unavailable_ranks():
