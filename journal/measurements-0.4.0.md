@@ -39,7 +39,8 @@ and for 145, 4 and 2 s in those of 76cbcc3, so the third pair compares best. Tim
 | `reference --rebalance-slots 512`, steps 10 to 21 | 0.88, 0.89, 0.69 | 1.09, 1.06, 1.05 |
 
 - The earlier comparisons had only `reference`, and missed the largest cost: cases with replicas take 20-50% longer in the third pair. Rebalancing now makes `reference` slower on this host, not faster.
-  Their busiest links carry 2-24% less, which points to NW11's holding and stretching of steps. That was not isolated.
+  Their busiest links carry 2-24% less. Most of the cost arose in the 18 commits from NW11's fix to NW43's: in two pairs without steal, dbd25ee took 0.79-0.82 s with rebalancing and 0.76-0.77 s for `balanced`,
+  and 66c77ad 1.07-1.08 s and 0.85-0.87 s. The load ratios fell from 1.7-1.8 to 1.34, and from 3.1-3.2 to 2.3-2.4. In a third pair, dbd25ee had 268 s of steal, and was the slower one.
 - The second run of 615ae9a with client-hosted experts had 3,757 unexplained refusals in its first step. All runs of 76cbcc3 verified every token.
 
 ## Faults on 1,000 processes
