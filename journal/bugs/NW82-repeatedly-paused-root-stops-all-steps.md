@@ -15,13 +15,14 @@ Nothing counted the root's own outages.
 
 ## Fix
 
-`RootOutages` counts the epochs before which the root has lost all of its links. At the third, with at most 20 s between two, the root resigns as it does after
+`RootOutages` counts the epochs before which the root has lost all of its links. At the third, with at most 20 s and no decided step between two, the root resigns as it does after
 a timeout of etcd. The same run commits 30 steps in 50 s, the slowest in 9 s.
 
 ## Cost
 
 If no other machine reaches etcd, each resignation delays the steps by 5 s. The root of two members does not resign.
+The successor evicts the former root at each further outage, so a root under which any job's steps commit stays.
 
 ## Test
 
-`FlappingTest.RootThatKeepsLosingAllOfItsLinksIsReplaced`, `RootStaysIfItKeepsALinkOrItsOutagesAreRare` and `RootWithOutagesContinuesIfNoOtherMachineReachesEtcd`.
+`FlappingTest.RootThatKeepsLosingAllOfItsLinksIsReplaced`, `RootStaysIfStepsCommitBetweenItsOutages`, `RootStaysIfItKeepsALinkOrItsOutagesAreRare` and `RootWithOutagesContinuesIfNoOtherMachineReachesEtcd`.

@@ -202,6 +202,15 @@ TEST_F(FlappingTest, RootStaysIfItKeepsALinkOrItsOutagesAreRare) {
   EXPECT_EQ(GetRecord().root, 0);
 }
 
+TEST_F(FlappingTest, RootStaysIfStepsCommitBetweenItsOutages) {
+  for (int outage_count = 1; outage_count <= 3; ++outage_count) {
+    ++due_step_count;
+    ResetLinksOfMachine0({0, 1}, 1, 1500ms);
+    EXPECT_EQ(machines[0]->state.registry.decided_step_count, outage_count);
+  }
+  EXPECT_EQ(GetRecord().root, 0);
+}
+
 TEST_F(FlappingTest, RootWithOutagesContinuesIfNoOtherMachineReachesEtcd) {
   machines_without_store = MachineSet({{1, 2, 3, 4}});
   ResetLinksOfMachine0({0, 1}, 3, 1500ms);

@@ -222,6 +222,7 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
     StartRead();
   } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
     scheduler_->HandleCommit(now_);
+    root_outages_.HandleCommit();
     commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
                               now_ - store_call_.GetStartTime());
   }

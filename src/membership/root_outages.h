@@ -14,6 +14,8 @@ class RootOutages {
   // state. Returns true if it should resign instead, and then counts from zero.
   [[nodiscard]] bool RecordProposal(const EpochRecord& proposal, const EpochRecord& current,
                                     const LinkState& state, Time now);
+  // Outages between which steps commit are no reason to resign.
+  void HandleCommit() { outage_count_ = 0; }
 
  private:
   std::array<std::uint32_t, kPortCount> sessions_{};  // At the latest proposal.
