@@ -138,6 +138,22 @@ def test_return_of_machines_after_a_crash_cuts_off_no_result():
         assert_fetchable(cluster, result, [0])
 
 
+@pytest.mark.xfail(reason="NW41: a branch without a copy takes over after 2 s", strict=False)
+def test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result(tmp_path):
+    # Machine 0 has the leaves 1-3, of which machine 1 is preferred.
+    edges_path = write_edges(tmp_path, "0 1", "0 2", "0 3")
+    with start_small_cluster(None, topology=edges_path, allow_faults=True) as cluster:
+        with cluster.connect() as client:
+            result = client.exchange(make_batches(client, 10))
+        wait_for_repairs(cluster)
+        cluster.inject_fault("pause", machine=1)
+        cluster.inject_fault("kill", machine=0)
+        time.sleep(8)
+        cluster.inject_fault("resume", machine=1)
+        wait_for_takeover(cluster, 1)
+        assert_fetchable(cluster, result, range(4))
+
+
 SEVEN_PARTS = pytest.mark.xfail(
     reason="ST42: only two of seven equal parts must have a copy",
     raises=hulmesh.ResultUnreachable,

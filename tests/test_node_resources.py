@@ -13,9 +13,9 @@ import pytest
 
 from python_support import assert_results_equal, make_batch, start_small_cluster, wait_until
 
-# Starts 8 machines that share a file system of `disk_bytes`.
+# Starts machines that share a file system of `disk_bytes`: 8, unless a flag sets --topology.
 SHARED_DISK_PRELUDE = """
-import shutil, subprocess, sys
+import os, shutil, subprocess, sys
 import pytest
 import hulmesh
 from python_support import assert_results_equal, make_batches, wait_until
@@ -24,12 +24,13 @@ program, directory, disk_bytes, *flags = sys.argv[1:]
 def run_program(*arguments):
     subprocess.run([program, *arguments, "--state-dir", directory], check=True)
 
-flags += ["--torus=2x2x2", "--experts=8", "--top-k=1", "--link-rate=unlimited", "--compression=off"]
+flags += [] if "--topology" in flags else ["--torus=2x2x2"]
+flags += ["--experts=8", "--top-k=1", "--link-rate=unlimited", "--compression=off"]
 run_program("up", "--prepare-only", "--hidden=1024", *flags)
 machines = f"{directory}/machines"
 subprocess.run(["mount", "-ttmpfs", f"-osize={disk_bytes}", "tmpfs", machines], check=True)
 run_program("up")
-client = hulmesh.connect(directory, range(8))
+client = hulmesh.connect(directory, map(int, os.listdir(machines)))
 """
 
 
@@ -47,6 +48,12 @@ def run_in_namespace(hulmesh_path, script, *arguments):
         )
 
 
+def compute_documented_disk_bytes(token_count):
+    step_bytes = 2 * token_count * (2 * 1024 + 41)
+    # 8 steps are retained and one runs. The rest is for each machine's margin.
+    return step_bytes * 19 // 2 * 16 // 15
+
+
 def test_no_step_fails_on_a_disk_of_the_documented_size(hulmesh_path):
     script = """
 batches = make_batches(client, 512)
@@ -54,9 +61,25 @@ results = [client.exchange(batches) for _ in range(30)]
 assert_results_equal(results[-1], batches)
 assert (client.fetch(results[-8].step, 5).output == results[-8][5].output).all()
 """
-    step_bytes = 2 * 8 * 512 * (2 * 1024 + 41)
-    # 8 steps are retained and one runs. The rest is for each machine's margin.
-    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, step_bytes * 19 // 2 * 16 // 15)
+    disk_bytes = compute_documented_disk_bytes(token_count=8 * 512)
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, disk_bytes)
+
+
+@pytest.mark.xfail(reason="ST47: each step writes 3 copies with --copies 2", strict=False)
+def test_additional_copies_fit_a_disk_of_the_documented_size(hulmesh_path, tmp_path):
+    # Machine 0 has the leaves 1-4. The links 3 +x, 2 +x and 2 -x form a triangle of the last three.
+    edges_path = tmp_path / "edges.txt"
+    edges_path.write_text("3 4\n2 3\n2 4\n0 1\n0 2\n0 3\n0 4\n")
+    script = """
+for machine, direction in ((2, "+x"), (2, "-x"), (3, "+x")):
+    run_program("fault", "cut_link", f"--machine={machine}", f"--direction={direction}")
+batches = make_batches(client, 820)
+results = [client.exchange(batches) for _ in range(30)]
+assert (client.fetch(results[-8].step, 4).output == results[-8][4].output).all()
+"""
+    disk_bytes = compute_documented_disk_bytes(token_count=5 * 820)
+    flags = ("--topology", edges_path, "--allow-faults")
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, disk_bytes, *flags)
 
 
 def test_status_reports_a_disk_without_space_for_results(hulmesh_path):

@@ -104,6 +104,19 @@ def test_invalid_counts_file_names_the_cause(run_hulmesh, tmp_path, content, mes
     assert not (tmp_path / "out").exists()
 
 
+@pytest.mark.xfail(
+    reason="NW37: the header 0 is a count unless the expert count is a multiple of 8",
+    raises=AssertionError,
+    strict=True,
+)
+def test_pandas_header_above_a_single_column_adds_no_expert(run_hulmesh, tmp_path):
+    (tmp_path / "counts").write_text("0\n" + "9\n" * 12)
+    flags = "--counts counts --torus 3x3x2 --top-k 2 --slots 18 -o placement.json"
+    process = run_hulmesh("place", *flags.split(), cwd=tmp_path, check=False)
+    if "may be the column's index" not in process.stderr:
+        assert len(np.unique(load_rows(tmp_path / "placement.json"))) == 12
+
+
 @pytest.mark.parametrize(
     ("hot_experts", "flags", "expected_experts", "expected_note"),
     [

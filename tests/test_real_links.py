@@ -1,14 +1,17 @@
 """Wiring files, links without emulation, link latency and `hulmesh links measure`."""
 
 import json
+import os
 import random
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
 import real_links
 
+import congested_uplink
 import faulty_cables
 import faulty_host_port
 
@@ -64,6 +67,18 @@ def test_host_without_large_packets_is_evicted_until_it_is_repaired(run_in_names
     process = run_in_namespaces("--torus=2x2x2", "--experts=8", module=faulty_host_port)
     assert process.returncode == 0, process.stderr
     assert json.loads(process.stdout) == {"dead_machines": [[faulty_host_port.FAULTY_MACHINE]] * 10}
+
+
+@pytest.mark.xfail(reason="NW51: congested links count as stalled", strict=False)
+@pytest.mark.usefixtures("run_in_namespaces")
+def test_congested_uplink_causes_no_epoch(hulmesh_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", os.pathsep.join(sys.path))
+    command = [*real_links.UNSHARE, sys.executable, congested_uplink.__file__]
+    command += ["--program", hulmesh_path, "--mbit=50", "--steps=1", "--tokens=100"]
+    with tempfile.TemporaryDirectory(prefix="hulmesh-") as directory:
+        output = subprocess.check_output([*command, "--directory", directory], timeout=180)
+    epoch_count = int(output)
+    assert epoch_count == 0
 
 
 def test_miswired_cable_is_reported_with_both_ends(run_in_namespaces):

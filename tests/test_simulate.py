@@ -34,6 +34,16 @@ def test_same_seed_gives_same_report_with_a_crash(run_hulmesh, tmp_path):
     assert all(step["time_ratio"] >= 1 for step in steps)
 
 
+@pytest.mark.xfail(reason="NW43: the steps are held and stretched", raises=AssertionError)
+def test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout(run_hulmesh, tmp_path):
+    """In virtual time, version 0.3.0 needs 0.25-0.38 s for these steps."""
+    flags = "--torus 16x1x1 --experts 32 --top-k 2 --tokens 256 --link-latency 5ms"
+    flags += " --link-rate 200Mbit --steps 4 --optimize 0 --json report.json"
+    run_hulmesh("simulate", *flags.split(), cwd=tmp_path)
+    steps = json.loads((tmp_path / "report.json").read_text())["steps"]
+    assert max(step["step_seconds"] for step in steps) <= 0.4
+
+
 def test_campaign_prints_events_of_one_seed(run_hulmesh):
     output = run_hulmesh("simulate", "--campaign", "3", "--torus", "2x2x1", "--events").stdout
     assert "torus=2x2x1" in output

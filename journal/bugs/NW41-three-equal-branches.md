@@ -1,4 +1,4 @@
-# NW41: the crash of the center of three equal branches cuts off all copies of a result
+# NW41: the crash of the center of three equal branches cuts off all copies of a result (partly open)
 
 ## Found by
 
@@ -24,3 +24,5 @@ Backups gather in the preferred branch. Another branch still wins if the preferr
 ## Test
 
 `MembershipTieTest.PreferredOneOfThreeEqualBranchesContinues` and `RandomGraphTest.HoldersSurviveEachCrashThatAnyUsableHoldersSurvive`.
+
+`test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result` is an expected failure. It passes if another branch is paused.

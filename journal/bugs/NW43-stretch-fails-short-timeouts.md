@@ -1,4 +1,4 @@
-# NW43: a stretched step exceeds a short timeout
+# NW43: a stretched step exceeds a short timeout (partly open)
 
 ## Found by
 
@@ -29,3 +29,6 @@ The planner misses the load limit in 9 of 171 steps in place of 7, at 6 ms a hop
 ## Test
 
 `test_stretch_does_not_multiply_a_step_with_long_round_trips` in `tests/test_plan.py`.
+
+`test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout` in `tests/test_simulate.py` is an expected failure. Its steps take 0.46-0.54 s of virtual time.
+It passes with version 0.3.0, which needs 0.25-0.38 s.

@@ -1,4 +1,4 @@
-# NW81: at a long round trip, a machine in a fast crash loop stops all steps
+# NW81: at a long round trip, a machine in a fast crash loop stops all steps (partly open)
 
 ## Found by
 
@@ -26,3 +26,6 @@ From its third short stay on, such a machine returns as late as one that restart
 
 `FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`, `HeldDownLinkReplacesThePathThroughAMachineInCrashLoop` and
 `MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother`.
+
+`FaultScenarioTest.CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop` is an expected failure: on a simulated line of five machines, no step commits
+in 60 s while the middle one restarts every 1.5 s. It passes on a ring.

@@ -1,4 +1,4 @@
-# NW82: at a long round trip, a root that is paused repeatedly is never replaced
+# NW82: at a long round trip, a root that is paused repeatedly is never replaced (partly open)
 
 ## Found by
 
@@ -26,3 +26,6 @@ The successor evicts the former root at each further outage, so a root under whi
 ## Test
 
 `FlappingTest.RootThatKeepsLosingAllOfItsLinksIsReplaced`, `RootStaysIfStepsCommitBetweenItsOutages`, `RootStaysIfItKeepsALinkOrItsOutagesAreRare` and `RootWithOutagesContinuesIfNoOtherMachineReachesEtcd`.
+
+`FaultScenarioTest.CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly` is an expected failure: no step commits in 64 s of virtual time. It passes with three machines.
+A resignation would not help, since a step needs two members. Pauses of the other machine stop the steps too.

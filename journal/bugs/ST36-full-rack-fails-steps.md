@@ -23,3 +23,5 @@ An operator who accepts fewer racks can drain or stop that host.
 ## Test
 
 `BackupTest.StepFailsIfTheOnlyOtherRackIsFull`.
+
+`BackupTest.OneFullDiskFailsNoStepOnTwoRacks` asserts the fault table's statement, and is an expected failure.

@@ -23,7 +23,7 @@ and a repair adds one, also beyond `--copies`. Since ST41, the step itself write
 
 ## Cost
 
-Where `--copies` holders cannot cover all parts, each result needs disk space for up to one copy in each part.
+Where `--copies` holders cannot cover all parts, each result needs disk space for up to one copy in each part (ST47).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# ST41: a crash before the additional copy cuts off a result
+# ST41: a crash before the additional copy cuts off a result (partly open)
 
 ## Found by
 
@@ -38,3 +38,5 @@ On such layouts, a step waits for more disks, and the additional copies travel w
 `AdditionalCopyTest` has interleaved hosts, interleaved racks and stopped hosts, and `AdditionalCopyFaultTest` full and slow disks.
 `test_crash_beside_three_links_that_are_down_cuts_off_no_result` has the sparse graph, and
 `test_operator_commands_pass_under_load_on_three_interleaved_racks` the commands.
+
+`AdditionalCopyFaultTest.ConfirmedResultIsReachableInAPartWithoutAUsableDisk` is an expected failure, with full disks and with slow ones.

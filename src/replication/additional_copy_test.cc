@@ -1,4 +1,5 @@
 // Backups on layouts in which `copy_count` holders cannot cover each part that may continue.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/test_store_cluster.h"
@@ -152,6 +153,14 @@ TEST_P(AdditionalCopyFaultTest, PartWithoutAUsableDiskBlocksNoStepAndIsReported)
     cluster.Run();
     EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 1U) << "machine=" << machine;
   }
+}
+
+// An expected failure (ST41): the backup is confirmed without a copy in the part {4, 5}.
+TEST_P(AdditionalCopyFaultTest, ConfirmedResultIsReachableInAPartWithoutAUsableDisk) {
+  TestStoreCluster cluster(MakeInterleavedHostConfig());
+  const StepId step = cluster.Decide(ConfirmBackupWithFault(cluster, GetParam(), {4, 5}), {1});
+  const FetchStatus fetch_status = FetchFromPart(cluster, 4, step, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_status, FetchStatus::kOk), "fetch_status");
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, AdditionalCopyFaultTest,

@@ -1,9 +1,11 @@
 // Scripted schedules of the faults that once lost results or gave wrong ones. Unlike a campaign's
 // seed, a script keeps its meaning when the timing changes. All checkers judge each run.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/checked_run.h"
+#include "topology/topology_builders.h"
 
 namespace hulmesh {
 namespace {
@@ -74,6 +76,18 @@ RandomSetup MakeWorkerSetup(const CallerOptions& caller) {
   return setup;
 }
 
+// A job on machine 1, with a round trip of 280 ms on each link, and two for a request to etcd.
+RandomSetup MakeLongRoundTripSetup(std::string_view topology) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.config.topology = MakeTopology(topology);
+  setup.config.placement[0].resize(std::size_t{2} * setup.config.GetMachineCount());
+  setup.options.link_latency = 140ms;
+  setup.options.commit_latency = 560ms;
+  setup.call_timeout = 60s;
+  AddJob(setup, {{1}}, {.max_think_time = 50ms});
+  return setup;
+}
+
 // The parameter is the seed of the delays and the inputs.
 class FaultScenarioTest : public testing::TestWithParam<int> {
  protected:
@@ -134,6 +148,18 @@ class FaultScenarioTest : public testing::TestWithParam<int> {
   void RunSteps(StepId step_count) {
     const StepId end_step = GetSteps().size() + step_count;
     run_->AwaitCondition("no steps are decided", [&] { return GetSteps().size() >= end_step; });
+  }
+
+  // Calls `run_fault_cycle` 40 times, and returns the number of steps that commit meanwhile.
+  int CountCommitsDuringFaults(const std::function<void()>& run_fault_cycle) {
+    int commit_count = 0;
+    run_->checker.on_entry = [&](const LogEntry& entry) {
+      const auto* decision = std::get_if<CallDecided>(&entry);
+      if (decision != nullptr && decision->outcome.IsCommitted()) ++commit_count;
+    };
+    for (int cycle = 0; cycle < 40; ++cycle) run_fault_cycle();
+    run_->checker.on_entry = nullptr;
+    return commit_count;
   }
 
   void AwaitEviction(MachineId machine) {
@@ -702,6 +728,29 @@ TEST_P(FaultScenarioTest, MeasuresIdleDirectionOfALinkWhoseOtherDirectionIsSlow)
   ASSERT_TRUE(scheduler_.RunUntil([&] { return std::ranges::any_of(links, is_degraded); }, 60s));
   scheduler_.RunFor(20ms);
   EXPECT_TRUE(std::ranges::all_of(links, is_degraded));
+}
+
+// An expected failure (NW81): each restart of machine 2 causes an epoch, which restarts the step.
+TEST_P(FaultScenarioTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
+  StartRun(MakeLongRoundTripSetup("mesh:5x1x1"));
+  const int commit_count = CountCommitsDuringFaults([&] {
+    GetCluster().KillMachine(2);
+    GetCluster().StartMachine(2);
+    scheduler_.RunFor(1500ms);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_count, 10), "commit_count");
+}
+
+// An expected failure (NW82): each step needs the root for longer than it runs between two pauses.
+TEST_P(FaultScenarioTest, CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly) {
+  StartRun(MakeLongRoundTripSetup("2x1x1"));
+  const int commit_count = CountCommitsDuringFaults([&] {
+    GetCluster().SetPaused(0, true);
+    scheduler_.RunFor(900ms);
+    GetCluster().SetPaused(0, false);
+    scheduler_.RunFor(700ms);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_count, 10), "commit_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
