@@ -16,6 +16,8 @@ With 24 kB free, `rotate` stopped a member, whose restart failed beside an unuse
 
 It releases the reserve if the disk is full.
 
+`rotate` also releases the reserves before its first write. Without that, its files took the last space of a running member in 3 of 7 runs of the test.
+
 ## Cost
 
 None.

@@ -12,6 +12,7 @@
 #include "cluster/host_addresses.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
 #include "commit/history_reader.h"
 #include "deployment/credentials.h"
@@ -80,6 +81,8 @@ class CredentialRotator {
   }
 
   std::vector<std::string> Rotate() {
+    // On a full disk, the rotation's files would take the last space of the running members.
+    UpdateEtcdReserves(state_directory_);
     DeleteScratchDirectory();
     DropObsoleteAlternate();
     RequireNoOutdatedLinks();
