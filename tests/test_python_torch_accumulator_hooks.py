@@ -265,6 +265,7 @@ def test_overlapping_passes_of_two_threads_restore_a_hook(layer):
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("kind", ["plain", "custom"])
 def test_expert_gets_its_gradient_under_compiled_autograd(layer, kind):
+    pytest.importorskip("hulmesh.transformers")  # It registers a hook for all modules.
     configure_expert(layer, kind)
     try:
         with pytest.importorskip("torch._dynamo.config").patch(compiled_autograd=True):

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import torch
+from torch._dynamo.eval_frame import skip_code
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from hulmesh._updates import list_parameter_ids
@@ -184,6 +185,9 @@ def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> N
     wrapper._module_parameters = parameters
 
 
+# The compiler fails on the hook's frame if `wrapper` is one of its own, unfinished modules. Unlike
+# torch.compiler.disable, this does not split the graph of a function that creates modules.
+skip_code(_exclude_experts_from_replication.__code__)
 torch.nn.modules.module.register_module_module_registration_hook(_exclude_experts_from_replication)
 
 
