@@ -214,3 +214,15 @@ def test_host_with_a_full_disk_follows_the_name_of_the_etcd_host(named_hosts):
     assert hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.3"
     path.unlink()
     wait_until(lambda: hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.23")
+
+
+@pytest.mark.xfail(strict=False, reason="OP114: the other cluster counts as the predecessor")
+def test_host_regains_its_address_beside_a_cluster_with_the_same_credentials(named_hosts, tmp_path):
+    hosts = named_hosts
+    move_host_and_return(hosts, "b")
+    (tmp_path / "other_hosts").write_text(f"other {hosts.network}.20\n")
+    flags = ("--host-file", tmp_path / "other_hosts", "--credentials", tmp_path / "keys")
+    hosts.run("other", "up", *hosts.flags, "--host=other", *flags)
+    run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "ac")
+    hosts.run("b", "up", "--timeout=15")
+    hosts.run_step("b")

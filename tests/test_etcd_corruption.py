@@ -3,6 +3,8 @@
 import base64
 import time
 
+import pytest
+
 import hulmesh
 from python_support import make_batches, wait_until
 
@@ -72,3 +74,20 @@ def test_old_outcome_comes_from_a_member_with_an_intact_archive(create_hosts, tm
     with hulmesh.connect(tmp_path / "a") as client:
         assert client.get_outcome(steps[0].ticket).step == 0
     wait_until(lambda: "is corrupt" in (tmp_path / "a/cluster.log").read_text())
+
+
+@pytest.mark.xfail(strict=False, reason="OP28: a corrupt key looks like an absent one")
+def test_steps_survive_a_leader_with_a_corrupt_key(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    hosts.run("a", "fault", "kill", "--machine=0")
+    time.sleep(1)  # etcd writes its database every 0.1 s.
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    path = tmp_path / "a/etcd/0/data/member/snap/db"
+    path.write_bytes(path.read_bytes().replace(b"hulmesh/head", b"hulmesh/heae"))
+    hosts.run("a", "fault", "restart", "--etcd-member=0")
+    make_first_member_lead(hosts)
+    hosts.run("a", "up", "--timeout=20")
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1

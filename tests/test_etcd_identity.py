@@ -151,3 +151,18 @@ def test_used_log_is_kept_at_the_second_start(create_hosts, tmp_path):
     hosts.assert_stored(step, batches)
     assert hosts.run_step()[0] == step + 1
     assert list(tmp_path.glob("a/etcd/*/data/cluster_token")) == []
+
+
+@pytest.mark.xfail(strict=False, reason="OP1: two members without data create a new cluster")
+def test_two_new_members_reuse_no_step_number_while_the_survivor_is_down(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    step, _ = hosts.run_step()
+    hosts.stop_all()
+    for name in "bc":
+        shutil.rmtree(tmp_path / name)
+    processes = run_in_parallel(lambda name: hosts.start(name, "--timeout=10", check=False), "bc")
+    if "member_count" in hosts.get_status("b"):
+        assert hosts.run_step("b")[0] > step
+    else:
+        assert [process.returncode for process in processes] == [1, 1]

@@ -450,3 +450,13 @@ def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(
             client.exchange(make_batches(client, 5))
         wait_until(lambda: hosts.get_status()["absent_workers"] == [2, 3])
         hosts.assert_refused("b", "lose their last host", "down", "--if-safe")
+
+
+@pytest.mark.xfail(strict=False, reason="PL42: --min-replicas counts all models together")
+def test_repair_restores_min_replicas_for_each_model(run_hulmesh):
+    placement = [0, 1, 1, 2, 2, 3, 3, 0] * 2
+    with start_two_models(placement=placement, min_replicas=2) as (cluster, _, _):
+        kill_machine(cluster, 3)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        kill_machine(cluster, 2, remaining_count=6)
+        assert cluster.get_status()["unhosted_experts"] == []

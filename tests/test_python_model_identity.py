@@ -120,3 +120,46 @@ def test_client_is_rejected_after_restart_with_another_expert_mode(run_hulmesh):
         client.close(wait=False)
         with cluster.connect() as client:
             assert_results_equal(client.exchange(batches), batches)
+
+
+@pytest.mark.xfail(strict=False, reason="K5: workers without model_id count as one model")
+def test_rolling_upgrade_without_model_id_commits_no_step_of_two_models():
+    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1]]}
+    with (
+        start_small_cluster("2x1x1", **flags) as cluster,
+        cluster.connect([0], expert_fn=run_scaling_expert) as client,
+    ):
+        batches = make_batches(client, 8)
+        with cluster.connect([1], expert_fn=run_scaling_expert):
+            client.exchange(batches)
+        with cluster.connect([1], expert_fn=run_negating_expert):
+            with pytest.raises(hulmesh.StepFailed):
+                client.exchange(batches)
+            with pytest.raises(hulmesh.StepFailed, match="model_id"):
+                client.exchange(batches)
+
+
+@pytest.mark.xfail(strict=False, reason="K7: a node forwards replies before it reads its eviction")
+def test_evicted_rank_gets_no_early_outputs_of_a_replaced_model():
+    is_computing, may_return = threading.Event(), threading.Event()
+
+    def run_delayed_expert(layer, expert, rows):
+        is_computing.set()
+        may_return.wait(60)
+        return run_scaling_expert(layer, expert, rows)
+
+    flags = {"experts": 1, "top_k": 1, "expert_mode": "client", "placement": [[0, 0, -1]]}
+    with (
+        start_small_cluster("3x1x1", allow_faults=True, **flags) as cluster,
+        cluster.connect([1], expert_fn=run_delayed_expert, model_id="v1") as evicted,
+    ):
+        step = evicted.submit(make_batches(evicted, 4))
+        assert is_computing.wait(60)
+        cluster.inject_fault("pause", machine=1)
+        may_return.set()
+        wait_for_member_count(cluster, 2)
+        with cluster.connect([0], expert_fn=run_negating_expert, model_id="v2") as client:
+            client.exchange(make_batches(client, 4))
+        cluster.inject_fault("resume", machine=1)
+        with pytest.raises((hulmesh.StepFailed, hulmesh.RankLost)):
+            step.get_outputs()[1]

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -586,3 +587,32 @@ def test_synchronize_names_the_dead_machine_that_prevents_resuming(
         peer.exchange({}, timeout=0.5)
     with pytest.raises(hulmesh.StepFailed, match=message):
         peer.synchronize()
+
+
+@pytest.mark.xfail(strict=False, reason="JB12: launches without an id are indistinguishable")
+def test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited(cluster):
+    with cluster.connect([0], world=WORLD) as client:
+        step = client.submit({})
+        with ClientProcess(cluster, [1], world=WORLD) as next_launch:
+            next_launch.start_call("exchange", {})
+            with pytest.raises(hulmesh.StepFailed, match="join"):
+                step.result()
+
+
+@pytest.mark.xfail(strict=False, reason="JB62: no handler covers the return of a call")
+def test_interrupt_at_the_return_of_a_call_fails_the_next_step(clients):
+    def interrupt_return(frame, event, argument):
+        if (event, frame.f_code.co_name) == ("return", "exchange"):
+            raise KeyboardInterrupt
+
+    client, peer = clients
+    peer_step = peer.submit({})
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            sys.setprofile(interrupt_return)
+            client.exchange({})
+    finally:
+        sys.setprofile(None)
+    peer_step.result()
+    client.synchronize()
+    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")

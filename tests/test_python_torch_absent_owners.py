@@ -284,3 +284,21 @@ def test_close_does_not_wait_for_an_exited_process_whose_experts_have_moved(tmp_
         thread = threading.Thread(target=model.expert_parallelism.close, daemon=True)
         thread.start()
         wait_until(lambda: not thread.is_alive())
+
+
+@pytest.mark.xfail(strict=False, reason="PL64: an access to a parameter may be a write")
+def test_rebalancer_replaces_a_dead_process_that_has_only_read_its_experts(
+    rebalanced_job, run_hulmesh
+):
+    def is_repaired():
+        assert "may return" not in run_hulmesh("events", "--state-dir", cluster.state_dir).stdout
+        with contextlib.suppress(hulmesh.TokensRefused):
+            return compute_logits(models[0]) is not None
+
+    cluster, models = rebalanced_job
+    list_expert_parameters(models[1])
+    cluster.inject_fault("kill", machine=1)
+    wait_for_member_count(cluster, 3)
+    models[1].expert_parallelism.close(wait=False)
+    wait_until(is_repaired)
+    assert_first_logits_match(models[0], slice(0))

@@ -363,3 +363,21 @@ def test_adapter_on_the_experts_is_rejected_unless_it_was_merged(cluster):
         model.peft_config["late"] = SimpleNamespace(target_parameters=["mlp.experts.gate_up_proj"])
         with pytest.raises(hulmesh.InvalidArgument, match="adapter 'late' targets"):
             compute_logits(model)
+
+
+@pytest.mark.xfail(strict=False, reason="CN115: the optimizer has the experts' removed tensors")
+def test_optimizer_from_before_parallelize_updates_the_experts_or_raises():
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    with start_model_cluster(1) as cluster:
+        parallelize_rank(model, cluster, 0, 1)
+        with model.expert_parallelism:
+            parameters = list_expert_parameters(model)
+            initial_values = [parameter.detach().clone() for parameter in parameters]
+            try:
+                run_backward(model, 0)
+                optimizer.step()
+            except hulmesh.Error as error:
+                assert "optimizer" in str(error)
+            else:
+                assert not all(map(torch.equal, parameters, initial_values))

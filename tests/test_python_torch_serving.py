@@ -238,3 +238,25 @@ parallelism.close = lambda wait: (print(wait), close_model(wait))
 def test_process_serves_at_its_exit_unless_it_has_an_error_code(statement, keeps_serving):
     process = run_script(EXITING_SCRIPT + statement, Path(__file__).parent, timeout=200)
     assert (process.stdout, process.returncode) == (f"{keeps_serving}\n", int(not keeps_serving))
+
+
+@pytest.mark.xfail(strict=False, reason="CN116: close(wait=False) closes its clients with a wait")
+def test_close_without_wait_does_not_wait_for_an_unacknowledged_step():
+    def raise_memory_error(*arguments):
+        raise MemoryError
+
+    with start_model_cluster(1) as cluster, ThreadPoolExecutor() as executor:
+        (model,) = start_models(cluster, [0], 1)
+        compute_logits(model)
+        model.model.layers[1].register_forward_pre_hook(raise_memory_error)
+        for member in range(3):
+            cluster.inject_fault("pause", etcd_member=member)
+        try:
+            with pytest.raises(MemoryError):
+                compute_logits(model)
+            executor.submit(model.expert_parallelism.close, wait=False).result(timeout=10)
+        finally:
+            for member in range(3):
+                cluster.inject_fault("resume", etcd_member=member)
+            executor.shutdown()
+            model.expert_parallelism.close(wait=False)

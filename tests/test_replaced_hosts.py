@@ -195,3 +195,24 @@ def test_host_restarts_although_its_certificate_lacks_another_members_address(
     hosts.run("a", "down")
     hosts.run("a", "up")
     hosts.run_step()
+
+
+@pytest.mark.xfail(strict=False, reason="OP128: a spare inherits its predecessor's rotation record")
+def test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced(
+    create_hosts, tmp_path
+):
+    hosts = create_hosts("--replicas=5", torus="1x1x5", a="z=0-2 etcd", b="z=3", c="z=4")
+    hosts.start_all()
+    for name in ("new_keys", "abandoned_keys"):
+        hosts.create_credentials(name)
+    hosts.run("b", "down")
+    hosts.rotate("ac", "new_keys")
+    rotation = ("rotate", "--credentials", tmp_path / "abandoned_keys", "--timeout=2")
+    hosts.assert_refused("c", "after 2 s", *rotation)
+    hosts.run("c", "down")
+    (tmp_path / "keys").rename(tmp_path / "old_keys")
+    (tmp_path / "new_keys").rename(tmp_path / "keys")
+    hosts.change_address("c")
+    hosts.start("c", "--no-wait", directory_name="spare")
+    wait_until(lambda: hosts.get_status("spare").get("member_count") == 4)
+    hosts.run("b", "rotate", "--credentials", tmp_path / "keys", "--timeout=10")

@@ -1,0 +1,21 @@
+# CN116: `expert_parallelism.close(wait=False)` waits for unacknowledged steps (open)
+
+## Found by
+
+Review of the connectors.
+
+## Symptom
+
+A pass raises after an MoE layer while etcd is paused. `close(wait=False)` then blocks until the step has an outcome or times out.
+
+## Cause
+
+`close` leaves its `ExitStack` without an exception, so each client's `__exit__` calls `close(wait=True)`.
+
+## Fix
+
+None was attempted. Restore the cluster, or kill the process.
+
+## Test
+
+`test_close_without_wait_does_not_wait_for_an_unacknowledged_step` in `tests/test_python_torch_serving.py`, an expected failure.
