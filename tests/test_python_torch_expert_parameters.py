@@ -365,19 +365,32 @@ def test_adapter_on_the_experts_is_rejected_unless_it_was_merged(cluster):
             compute_logits(model)
 
 
-@pytest.mark.xfail(strict=False, reason="CN115: the optimizer has the experts' removed tensors")
-def test_optimizer_from_before_parallelize_updates_the_experts_or_raises():
+def test_optimizer_from_before_parallelize_raises_until_it_has_the_experts():
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     with start_model_cluster(1) as cluster:
         parallelize_rank(model, cluster, 0, 1)
         with model.expert_parallelism:
-            parameters = list_expert_parameters(model)
-            initial_values = [parameter.detach().clone() for parameter in parameters]
-            try:
-                run_backward(model, 0)
+            run_backward(model, 0)
+            parameters = [each for each in model.parameters() if each.grad is not None]
+            expected_values = [each.detach() - each.grad for each in parameters]
+            with pytest.raises(hulmesh.Error, match="optimizer was created before parallelize"):
                 optimizer.step()
-            except hulmesh.Error as error:
-                assert "optimizer" in str(error)
-            else:
-                assert not all(map(torch.equal, parameters, initial_values))
+            optimizer.add_param_group({"params": list_expert_parameters(model)})
+            optimizer.step()
+            assert all(map(torch.equal, parameters, expected_values))
+
+
+def test_optimizer_from_before_parallelize_may_train_beside_frozen_experts():
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    with start_model_cluster(1) as cluster:
+        parallelize_rank(model, cluster, 0, 1)
+        with model.expert_parallelism:
+            for parameter in list_expert_parameters(model):
+                parameter.requires_grad_(False)
+            run_backward(model, 0)
+            weight = model.lm_head.weight
+            expected_weight = weight.detach() - weight.grad
+            optimizer.step()
+            assert torch.equal(weight, expected_weight)

@@ -1,4 +1,4 @@
-# CN115: an optimizer from before `parallelize` never updates the experts (open)
+# CN115: an optimizer from before `parallelize` never updates the experts
 
 ## Found by
 
@@ -14,8 +14,12 @@ A program creates an optimizer for a loaded model, and then calls `parallelize`.
 
 ## Fix
 
-None was attempted. Create the optimizer after `parallelize`.
+A step of such an optimizer raises, and changes nothing, while an expert has a gradient and is in no optimizer. `parallelize` itself does not raise, since a program may train a model and then parallelize it for inference.
+
+## Cost
+
+`parallelize` searches the heap once for optimizers.
 
 ## Test
 
-`test_optimizer_from_before_parallelize_updates_the_experts_or_raises` in `tests/test_python_torch_expert_parameters.py`, an expected failure.
+`test_optimizer_from_before_parallelize_raises_until_it_has_the_experts` in `tests/test_python_torch_expert_parameters.py`.

@@ -1,8 +1,11 @@
-"""Finds an optimizer that lacks the experts that have moved to its process since its creation."""
+"""Finds an optimizer that lacks the experts that its process has got since its creation."""
 
 import gc
 import weakref
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
+
+import torch
 
 from hulmesh._updates import collect_optimized_ids, find_optimizers, list_parameter_ids
 from hulmesh.errors import Error
@@ -51,3 +54,29 @@ class StaleOptimizerDetector:
             if trainable_ids - optimized_ids:
                 return key
         return None
+
+
+def find_expert_optimizers(modules: Iterable[Any]) -> list[Any]:
+    """Returns the optimizers with a parameter of `modules`, but not Accelerate's wrappers."""
+    ids = {id(each) for module in modules for each in module.parameters()}
+    optimizers = [each for each in find_optimizers() if "param_groups" in vars(each)]
+    return [each for each in optimizers if not ids.isdisjoint(list_parameter_ids(each))]
+
+
+def guard_steps(optimizer: Any, get_weights: Callable[[], _Weights]) -> None:
+    """`optimizer` has the original parameters, which `parallelize` has replaced. Its steps raise
+    while an expert with a gradient is in no optimizer."""
+    optimized_ids: set[int] = set()
+
+    def check_step(*arguments: object) -> None:
+        weights = list(get_weights().values())
+        ids = {id(each) for values in weights for each in values.values() if each.grad is not None}
+        if ids - optimized_ids:
+            optimized_ids.update(collect_optimized_ids())
+        if ids - optimized_ids:
+            raise Error(
+                "this optimizer was created before parallelize, and cannot update the experts; "
+                "create a new one"
+            )
+
+    optimizer.register_step_pre_hook(torch.compiler.disable(check_step))

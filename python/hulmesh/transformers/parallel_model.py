@@ -40,6 +40,7 @@ from hulmesh.transformers._processes import (
 )
 from hulmesh.transformers._replica_guard import ReplicaGuard
 from hulmesh.transformers._trainable_flags import TrainableFlagExchange
+from hulmesh.transformers._stale_optimizers import find_expert_optimizers, guard_steps
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -547,6 +548,7 @@ def parallelize(
     if group is None and torch.distributed.is_initialized():
         group = torch.distributed.group.WORLD
     rank, size = _get_rank_and_size(group)
+    stale_optimizers = find_expert_optimizers(modules.values())
     with contextlib.ExitStack() as undo:
         layers = []  # Empty for a model without experts.
         for module in modules.values():
@@ -574,6 +576,8 @@ def parallelize(
             experts.check_against_model(ModelWeights(layers))
         parallelism._connect(size, model_id, is_default_id)
         undo.pop_all()
+    for optimizer in stale_optimizers:
+        guard_steps(optimizer, lambda: experts.weights)
     for module in (model, *modules.values()):
         module.register_load_state_dict_pre_hook(check_state_dict)
     for layer, module in enumerate(modules.values()):
