@@ -240,7 +240,6 @@ def test_process_serves_at_its_exit_unless_it_has_an_error_code(statement, keeps
     assert (process.stdout, process.returncode) == (f"{keeps_serving}\n", int(not keeps_serving))
 
 
-@pytest.mark.xfail(strict=False, reason="CN116: close(wait=False) closes its clients with a wait")
 def test_close_without_wait_does_not_wait_for_an_unacknowledged_step():
     def raise_memory_error(*arguments):
         raise MemoryError

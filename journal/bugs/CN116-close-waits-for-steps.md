@@ -1,4 +1,4 @@
-# CN116: `expert_parallelism.close(wait=False)` waits for unacknowledged steps (open)
+# CN116: `expert_parallelism.close(wait=False)` waits for unacknowledged steps
 
 ## Found by
 
@@ -14,8 +14,12 @@ A pass raises after an MoE layer while etcd is paused. `close(wait=False)` then 
 
 ## Fix
 
-None was attempted. Restore the cluster, or kill the process.
+It passes `wait=False` on to both clients, in the same order as before.
+
+## Cost
+
+None.
 
 ## Test
 
-`test_close_without_wait_does_not_wait_for_an_unacknowledged_step` in `tests/test_python_torch_serving.py`, an expected failure.
+`test_close_without_wait_does_not_wait_for_an_unacknowledged_step` in `tests/test_python_torch_serving.py`.

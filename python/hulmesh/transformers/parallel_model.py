@@ -160,6 +160,7 @@ class ExpertParallelism:
         self._cleanup = contextlib.ExitStack()
         self._process_id = os.getpid()
         self._is_connected = False
+        self._cancels_steps = False  # In `close`.
         self._is_trained = False
         self._has_trained_experts = False  # In this process or another one.
         self._passes = PassTracker()
@@ -182,6 +183,7 @@ class ExpertParallelism:
             return
         self._update.close()
         was_connected, self._is_connected = self._is_connected, False
+        self._cancels_steps = not wait
         with self._cleanup:
             if wait and was_connected:
                 try:
@@ -267,7 +269,7 @@ class ExpertParallelism:
             self._peers.reject_trained_processes()
         options = {"model_id": model_id, "device": self.model.device, "timeout": self._timeout}
         # Each process is a job of its own, so none waits for the steps of another.
-        self.client = self._cleanup.enter_context(
+        self.client = self._register_client(
             connect_with_retries(
                 state_dir,
                 [rank],
@@ -286,7 +288,7 @@ class ExpertParallelism:
             experts.load_experts(rank, _read_rank_experts(self.client, rank, self._timeout))
             experts.source = ModelWeights([])
         experts.drop_unassigned_experts()
-        self._group_client = self._cleanup.enter_context(
+        self._group_client = self._register_client(
             connect_with_retries(
                 state_dir, [rank], world=range(size), group_name=model_id, **options
             )
@@ -305,6 +307,15 @@ class ExpertParallelism:
                 None, self._close_child_process, exitpriority=_FINALIZER_PRIORITY
             )
             self._cleanup.callback(finalizer.cancel)
+
+    def _register_client(self, client: Client) -> Client:
+        def cancel_steps() -> None:
+            if self._cancels_steps:
+                client.close(wait=False)
+
+        self._cleanup.enter_context(client)
+        self._cleanup.callback(cancel_steps)
+        return client
 
     def _connect_marker(self, model_id: str) -> Client:
         """Returns an idle client, whose `model_id` the status shows to the other processes."""
