@@ -48,4 +48,6 @@ and for 145, 4 and 2 s in those of 76cbcc3, so the third pair compares best. Tim
 A history checker that is not the project's ran on an idle host, for 70 s with each of three seeds. The faults were kills of the root, of several machines
 and of an etcd member, pauses, wiped disks and placement changes. 74a67bf had no violation in 49 faults and 1,573 committed steps, and 615ae9a none in 49 and 1,728.
 Three similar runs of 1e49a0c at load averages of several hundred had steps time out, and did not recover in 70 s. Two of them had many epochs with unchanged
-members; the cause was not isolated.
+members. [NW52 and NW53](bugs) are the causes that were found later.
+
+With cut and slow links and restarts added, and three new seeds, 57c4b4d had no violation in 54 faults and 3,482 committed steps, and 615ae9a none in 60 and 3,590.

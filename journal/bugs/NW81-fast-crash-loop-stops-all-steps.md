@@ -21,6 +21,7 @@ It then joins as in NW35 and NW38. The same run commits 26 steps in 50 s, the sl
 ## Cost
 
 From its third short stay on, such a machine returns as late as one that restarts slowly. A machine that is the only path to others still causes an epoch at each restart.
+So do two machines in alternating crash loops, since the epoch that evicts one admits the other: at a round trip of 280 ms, one step lasted the whole 25 s of that fault. No fix was tried, and no test shows it.
 
 ## Test
 
