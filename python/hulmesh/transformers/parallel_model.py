@@ -39,8 +39,8 @@ from hulmesh.transformers._processes import (
     read_slot_arrays,
 )
 from hulmesh.transformers._replica_guard import ReplicaGuard
-from hulmesh.transformers._trainable_flags import TrainableFlagExchange
 from hulmesh.transformers._stale_optimizers import find_expert_optimizers, guard_steps
+from hulmesh.transformers._trainable_flags import TrainableFlagExchange
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
