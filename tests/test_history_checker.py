@@ -305,14 +305,50 @@ def test_new_worker_without_experts_may_fail_one_later_step(
     history = copy.deepcopy(recorded_history)
     history.header.is_rebalancing, history.header.window = is_rebalancing, 1
     calls = [call for call in history.get_events(Call) if call.client == 0][:2]
+    start = calls[0].start - 10
+    earlier_call = dataclasses.replace(calls[0], start=start - 2, end=start - 1)
     for call in calls[:failure_count]:
         call.status, call.failure_reason = FAILED, "OWNER_CHANGE"
         call.message = f"the worker of rank={named_rank} was replaced"
-    start = calls[0].start - 10
     death = Episode("worker_death", start, start + 1, announcement_count=1)
     death.affected_hosts = [worker_rank]
     placement = InstalledPlacement(0, [[0, 1, 2, 3, -1, -1, -1, -1]], [start] * 8)
-    history.events = [*calls, death, placement]
+    history.events = [earlier_call, *calls, death, placement]
+    assert list_promises(history) & {"announcement", "availability"} == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("reasons", "expected_promises"),
+    [
+        (["", "OWNER_CHANGE", ""], set()),
+        (["", "OWNER_CHANGE", "OWNER_CHANGE"], {"availability"}),
+        (["", "OWNER_CHANGE", "", "OWNER_CHANGE"], {"availability"}),
+        (["", "TIMEOUT"], {"availability"}),
+        ([None, "OWNER_CHANGE"], {"availability"}),
+        (["", "", ""], {"announcement"}),
+    ],
+)
+def test_first_use_of_a_new_worker_fails_exactly_one_step(
+    recorded_history, reasons, expected_promises
+):
+    """The worker dies after the first call, and gets all experts before the second. An empty reason
+    stands for an acknowledged call, and None for an omitted one."""
+    history = copy.deepcopy(recorded_history)
+    history.header.is_rebalancing = True
+    calls = [call for call in history.get_events(Call) if call.client == 0 and call.is_complete()]
+    calls = [call for call in calls if len(generate_inputs(history.header, call).token_indexes) > 4]
+    history.events = [
+        Episode("worker_death", 10, 20, affected_hosts=[6, 7], announcement_count=1),
+        InstalledPlacement(0, [[*range(4), *[-1] * 12]], [0] * 8),
+        InstalledPlacement(1, [[*[-1] * 12, *range(4)]], [30] * 8),
+    ]
+    for index, reason in enumerate(reasons):
+        call = dataclasses.replace(calls[index], start=100 * index, end=100 * index + 1)
+        if reason:
+            call.status, call.failure_reason = FAILED, reason
+            call.message = "the worker of rank=7 was replaced"
+        if reason is not None:
+            history.events.append(call)
     assert list_promises(history) & {"announcement", "availability"} == expected_promises
 
 

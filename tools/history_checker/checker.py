@@ -171,6 +171,45 @@ class HistoryChecker:
                     f"a client has {count} failed calls for up to {max_count} joins or "
                     f"changes of owner, with window={self._header.window}",
                 )
+            elif episode.announcement_count > 0 and not is_due:
+                yield from self._check_late_announcement(episode)
+
+    def _check_late_announcement(self, death: Episode) -> Iterator[Violation]:
+        """A client from before `death` gets no term of the new worker until a call has failed."""
+        clients = {call.client for call in self._calls if call.results and call.end < death.start}
+        for call in sorted(self._calls, key=get_key):
+            if call.client not in clients or call.end < death.start:
+                continue
+            if call.status != ACKNOWLEDGED or not call.results:
+                clients.remove(call.client)
+            elif call.start > death.end and self._has_used_hosts(call, set(death.affected_hosts)):
+                clients.remove(call.client)
+                yield Violation(
+                    "announcement",
+                    call.end,
+                    f"{describe_call(call)} used the new worker of ranks={death.affected_hosts} "
+                    "without a failed call",
+                )
+
+    def _has_used_hosts(self, call: Call, machines: set[int]) -> bool:
+        """Returns whether `call` has a term that only one of `machines` can have computed."""
+        if not call.is_complete() or not (placements := self._list_placements(call)):
+            return False
+        inputs = generate_inputs(self._header, call)
+        is_exclusive = self._find_unserved_experts(placements, inputs.layer, machines).all(axis=0)
+        return bool(is_exclusive[inputs.tokens.expert_ids[inputs.token_indexes]].any())
+
+    def _is_late_announcement(self, call: Call) -> bool:
+        """A job accepts a new worker when it resumes after any failure, so `call` must have begun
+        before its client saw one."""
+        if (death := self._find_worker_death(call)) is None:
+            return False
+        calls = [each for each in self._calls if each.client == call.client]
+        return any(each.start <= death.end for each in calls) and not any(
+            each.start > death.end or self._find_worker_death(each) is death
+            for each in calls
+            if each.status == FAILED and each.end < call.start
+        )
 
     def _find_worker_death(self, call: Call) -> Episode | None:
         """With the rebalancer, returns the latest death of the worker that the failure of `call`
@@ -287,7 +326,7 @@ class HistoryChecker:
             ACKNOWLEDGED: True,
             FAILED: any(item.permits_failed_steps for item in episodes)
             or (call.failure_reason == "JOIN" and may_join)
-            or self._find_worker_death(call) is not None
+            or (call.failure_reason == "OWNER_CHANGE" and self._is_late_announcement(call))
             or (
                 call.failure_reason in ("JOIN", "OWNER_CHANGE")
                 and any(item.announcement_count for item in episodes)
