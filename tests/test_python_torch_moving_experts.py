@@ -960,6 +960,28 @@ def test_write_after_the_approval_abandons_a_slow_change(model_job, monkeypatch,
         assert_logits_are_close(compute_logits(model), expected)
 
 
+@pytest.mark.parametrize("is_closing", [True, False], ids=["close", "resume"])
+def test_poll_during_an_outage_permits_close_and_retries(model_job, monkeypatch, is_closing):
+    cluster, operator, models = model_job
+    guard, is_released = models[1].expert_parallelism._guard, threading.Event()
+    set_change_timeout(monkeypatch, 0)
+    insert_callback(monkeypatch, models[0], "check_trainable_names", is_released.wait)
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
+        cleanup.callback(is_released.set)
+        executor.submit(operator.apply_placement, [REPLICA_ROW], timeout=20)
+        wait_until(lambda: guard._has_approved_move)
+        cluster.inject_fault("pause", machine=1)
+        wait_for_member_count(cluster, 3)
+        negate_named_experts(models[1])
+        wait_until(guard._declaration_lock.locked)
+        if is_closing:
+            executor.submit(models[1].expert_parallelism.close, wait=False).result(25)
+        else:
+            time.sleep(6)  # The first connection times out.
+            cluster.inject_fault("resume", machine=1)
+            wait_until(lambda: getattr(guard._declared_state, "name", None) == "MODIFIED")
+
+
 @pytest.mark.xfail(strict=True, reason="an overdue traversal omits the prepared replicas (PL72)")
 def test_write_during_a_slow_change_reaches_a_prepared_replica(model_job, monkeypatch):
     models = model_job[2]

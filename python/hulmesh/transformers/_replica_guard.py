@@ -20,6 +20,7 @@ from hulmesh.transformers._processes import call_with_retries
 _WRITE_TIMEOUT = 5
 _WRITE_POLL_SECONDS = 0.1
 _POLL_INTERVAL_FACTOR = 10  # The minimum interval of a poll, as a multiple of its CPU time.
+_POLL_CONNECT_TIMEOUT = 5  # In seconds. `close` waits for a poll, and the next poll retries.
 
 
 class _WeightState(enum.Enum):
@@ -108,6 +109,11 @@ class ReplicaGuard:
             if thread is not None:
                 thread.join()
         self._writes.close()
+
+    def get_connect_timeout(self) -> float:
+        """Returns the timeout for the connection of a marker by the current thread."""
+        is_polling = threading.current_thread() is self._approval_thread
+        return min(self._timeout, _POLL_CONNECT_TIMEOUT) if is_polling else self._timeout
 
     def allow_replacement(self, read_placement: Callable[[], list[Any]]) -> None:
         """Lets the rebalancer replace this process while its machine is absent, until the caller
@@ -411,7 +417,7 @@ class ReplicaGuard:
             self._close_marker()
             self._marker = call_with_retries(
                 lambda: None if self._is_closed else self._connect_marker(state.value),
-                self._timeout,
+                self.get_connect_timeout(),
             )
             self._declared_state = state
             if state != _WeightState.INCONSISTENT:

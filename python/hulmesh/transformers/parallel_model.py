@@ -319,7 +319,8 @@ class ExpertParallelism:
 
     def _connect_marker(self, model_id: str) -> Client:
         """Returns an idle client, whose `model_id` the status shows to the other processes."""
-        return connect(self._state_dir, [self._rank], model_id=model_id, timeout=self._timeout)
+        timeout = self._guard.get_connect_timeout()
+        return connect(self._state_dir, [self._rank], model_id=model_id, timeout=timeout)
 
     def _check_settings(self, settings: Any) -> None:
         actual_flags = {
