@@ -15,11 +15,13 @@ A backup tried each machine of the stalled part in turn. And its only replacemen
 ## Fix
 
 After three full or slow holders, a backup leaves its missing parts to a repair; it still needs `--copies` synced holders. A replacement prefers another host. The backoff of a holder's reports no longer delays the report on a new copy.
+That preference made a step time out if the other host stalled too. So a second and a third slow holder, on distinct hosts, are now replaced, each after its sync has waited 2 s.
 
 ## Cost
 
 Such a step takes about 0.5 s, and its results are under-replicated until the repair. On `mesh:6x1x1`, each step waits while the stall lasts; version 0.3.0 delayed only the first. One of 12 took 2.65 s, for an unknown reason.
+A step still times out if four holders in sequence stall, two of one host, or all of its initial ones.
 
 ## Test
 
-`BackupDoesNotTryEachStalledDiskOfALargePart` and `StalledHostThatIsAWholePartBlocksNoStep` in `src/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
+`BackupDoesNotTryEachStalledDiskOfALargePart` and the two tests after it in `src/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.

@@ -117,6 +117,19 @@ TEST(AdditionalCopyTest, StalledHostThatIsAWholePartBlocksNoStep) {
   ExpectConfirmationBesideStalledHosts(cluster, {2});
 }
 
+TEST(AdditionalCopyTest, StalledReplacementIsReplacedAfterTheDiskTimeout) {
+  ClusterConfig config = MakeTestConfig("mesh:2x2x3");
+  for (int id = 0; id < config.GetMachineCount(); ++id) config.host_indexes.push_back(id / 4);
+  TestStoreCluster cluster(config);
+  for (int id = 4; id <= 8; ++id) cluster.machines[id].disk.SetSyncDelay(1h);
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, /*rank=*/0, /*row_count=*/5);
+  cluster.Run(1500ms);
+  EXPECT_FALSE(cluster.GetState(call, 0).is_confirmed);
+  cluster.Run(2s);
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
 enum class DiskFault : std::uint8_t { kSlowSync, kFull };
 
 // Returns a call whose backup of rank 1 is confirmed despite `fault` on the disks of `machines`.

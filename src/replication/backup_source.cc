@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "replication/decided_calls.h"
+#include "replication/disk_health.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -116,7 +117,7 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
           std::min(disk_time, backup.shortest_disk_time.value_or(disk_time));
       ConfirmHolder(backup, *holder);
     } else if (reply.status == BackupStatus::kSyncing && is_slow) {
-      ReplaceSlowHolder(backup, *holder);
+      ReplaceSlowHolder(backup, *holder, wait);
     }
   }
 }
@@ -285,14 +286,22 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
   }
 }
 
-void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
+void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder, Duration sync_wait) {
   if (policy_.IsSufficient(backup.ListConfirmedHolders())) {
     holder.is_replaced = true;
     ++backup.failed_holder_count;
     return ConfirmIfComplete(backup);
   }
-  // One replacement at a time: on a shared device, each further copy would slow all the others.
-  if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
+  // On a shared device, each further copy would slow all the others.
+  const int max_replacement_count = sync_wait < kDiskTimeout ? 1 : kMaxFailedHolderCount;
+  const auto is_replaced_on_same_host = [&](const Holder& other) {
+    const std::vector<std::uint16_t>& hosts = config_.host_indexes;
+    return other.is_replaced && (hosts.empty() || hosts[other.machine] == hosts[holder.machine]);
+  };
+  if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, is_replaced_on_same_host) ||
+      std::ranges::count_if(backup.holders, &Holder::is_replaced) >= max_replacement_count) {
+    return;
+  }
   holder.is_replaced = true;
   if (const std::optional<MachineId> machine = SelectReplacement(backup, holder.machine)) {
     AddHolder(backup, *machine, HolderState::kAwaitingInventory);

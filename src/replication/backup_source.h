@@ -91,7 +91,7 @@ class BackupSource {
                                                       std::span<const MachineId> first_candidates,
                                                       bool accepts_slow_disk) const;
   // Prefers another host to the crash domain of `slow_holder`, since machines often share a disk
-  // and a backup gets only one replacement.
+  // and a second replacement waits for kDiskTimeout.
   [[nodiscard]] std::optional<MachineId> SelectReplacement(const Backup& backup,
                                                            MachineId slow_holder) const;
   void AddHolder(Backup& backup, MachineId machine, HolderState state);
@@ -100,7 +100,7 @@ class BackupSource {
   // backup.
   void CompleteHolders(Backup& backup);
   void RequestSpace(Backup& backup);
-  void ReplaceSlowHolder(Backup& backup, Holder& holder);
+  void ReplaceSlowHolder(Backup& backup, Holder& holder, Duration sync_wait);
   void ConfirmHolder(Backup& backup, Holder& holder);
   // Cancels the unconfirmed holders if the confirmed ones suffice, and no holder that is not
   // replaced would add a crash domain.
