@@ -293,6 +293,21 @@ def test_hook_runs_once_under_compiled_autograd(layer, expert):
     assert len(gradients) == (1 if expert == 0 else 0)
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "expert",
+    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=TypeError, reason="CN98"))],
+)
+def test_gradients_of_two_calls_are_summed_under_compiled_autograd(layer, expert):
+    try:
+        with pytest.importorskip("torch._dynamo.config").patch(compiled_autograd=True):
+            run_backward = torch.compile(lambda loss: loss.backward(), backend="aot_eager")
+            run_backward(layer(make_rows()).sum() + layer(make_rows(), expert).sum())
+    finally:
+        torch.compiler.reset()
+    assert layer.weight.grad.tolist() == [2 if expert == 0 else 1] * 64
+
+
 def test_trace_records_an_autograd_function_that_calls_exchange(layer):
     class Wrapper(torch.autograd.Function):
         @staticmethod

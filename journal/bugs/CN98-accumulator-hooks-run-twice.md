@@ -26,6 +26,7 @@ The C++ hooks of `DistributedDataParallel` cannot be skipped, so a call within i
 Without `static_graph=True`, it raises with a reentrant checkpoint. One within the expert rejects `autograd.grad`. One around the call repeats it outside that forward pass, so an expert that keeps the nested pass runs the hooks twice.
 
 Compiled autograd reads the hooks before they are wrapped, so those of an expert without tokens still run. With it, a reentrant checkpoint in a part of an expert raises.
+Its graph also adds the `None` of such an expert to the gradient from a second call or a regularizer, which raises `TypeError`. Zeros in place of `None` would make an optimizer update unused experts.
 
 A failed pass leaves one prehook on an accumulator that the user holds, if its parameter has a post-accumulate hook.
 
