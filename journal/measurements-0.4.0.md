@@ -1,21 +1,23 @@
 # What the fixes of version 0.4.0 cost
 
 Each comparison alternated 615ae9a with a later commit, three times, on a host with 32 cores that ran nothing else. All runs are of real processes, and verified
-every token. The [manual](../docs/performance.md#this-version-against-030) has the last comparisons: a8f6867 without faults, and 61f88a1 with them.
+every token. The [manual](../docs/performance.md#this-version-against-030) has the last comparison, of a8da329, whose runs had 4 to 29 s of steal.
 
 | Commit | Has | `reference`, step p50 | 615ae9a beside it | Step with a kill |
 |---|---|---|---|---|
 | 56a78aa | About 210 fixes, without NW11 | 0.87-0.90 s | 0.89-0.90 s | Not run |
 | e0c4ce4 | The first fix of [NW11](bugs/NW11-late-prices.md) | 1.05-1.06 s | 0.88-0.90 s | 2.12-2.20 s, against 1.77-1.80 s |
 | 12f748c | The narrowed fix | 0.90-0.94 s | 0.87-1.00 s | 2.05-2.07 s, against 1.78-1.83 s |
+| a8f6867 | Further fixes | 0.87-0.89 s | 0.86-0.88 s | Not run |
 | 87efc10 | About 50 further fixes | 0.90-0.99 s | 0.91-0.92 s | Not run |
-| 61f88a1 | Nearly the same, on a slower host | 1.00-1.07 s | 1.03-1.06 s | In the manual |
+| 61f88a1 | Nearly the same, on a slower host | 1.00-1.07 s | 1.03-1.06 s | 2.06-2.12 s, against 1.78-1.81 s |
+| a8da329 | All fixes | 0.92-1.04 s | 0.94-0.97 s | In the manual |
 
 - NW11 held every step of `reference` for its prices, although its load ratio was 0.93. The planner, with its default latency, had shown a cost of 1% on random
   scenarios. Only this measurement showed the 20%, and the rule was narrowed.
 - The step with a kill stays 15% slower. The hold after a change of the graph is the likely cause; that was not isolated.
 - In the comparison of 12f748c, the hypervisor withheld 70 CPU seconds from one run of 615ae9a, which is its 1.00 s, and 16 from one of 12f748c.
-- The comparisons of 87efc10 and 61f88a1 lost up to 41 CPU seconds a run to the hypervisor, so the manual keeps a8f6867's figures for the cases that are bound by the CPUs.
+- The comparisons of 87efc10 and 61f88a1 lost up to 41 CPU seconds a run to the hypervisor.
 - With only 40 steps, which include the start, `decode/small` had 24,200-38,800 tokens a second on 12f748c, against 39,900-41,800. With 400 the ranges overlap.
 
 ## The manual's large steps
