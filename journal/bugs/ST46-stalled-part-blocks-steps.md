@@ -21,7 +21,9 @@ That preference made a step time out if the other host stalled too. So a second 
 
 Such a step takes about 0.5 s, and its results are under-replicated until the repair. On `mesh:6x1x1`, each step waits while the stall lasts; version 0.3.0 delayed only the first. One of 12 took 2.65 s, for an unknown reason.
 A step still times out if four holders in sequence stall, two of one host, or all of its initial ones.
+It does in version 0.3.0 too, but that one selects other holders on a mesh: with the disks of machines 0 and 4 of `mesh:2x1x3` stalled, its step took 0.2 s.
 
 ## Test
 
 `BackupDoesNotTryEachStalledDiskOfALargePart` and the two tests after it in `src/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
+`BackupIsConfirmedIfEnoughDisksAreHealthy` is an expected failure for the remaining timeouts.

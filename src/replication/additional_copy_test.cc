@@ -130,6 +130,20 @@ TEST(AdditionalCopyTest, StalledReplacementIsReplacedAfterTheDiskTimeout) {
   EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
 }
 
+// An expected failure (ST46): the backup does not reach the healthy disks of two hosts.
+TEST(AdditionalCopyTest, BackupIsConfirmedIfEnoughDisksAreHealthy) {
+  ClusterConfig config = MakeTestConfig("2x1x3");
+  config.host_indexes = {0, 0, 1, 1, 2, 2};
+  for (const std::set<int>& stalled_machines : {std::set{0, 2}, std::set{2, 3, 4}}) {
+    TestStoreCluster cluster(config);
+    for (const int id : stalled_machines) cluster.machines[id].disk.SetSyncDelay(1h);
+    const CallId call = cluster.GetNextCall(cluster.CreateJob());
+    cluster.StoreResults(call, /*rank=*/0, /*row_count=*/5);
+    cluster.Run(20s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed), "is_confirmed");
+  }
+}
+
 enum class DiskFault : std::uint8_t { kSlowSync, kFull };
 
 // Returns a call whose backup of rank 1 is confirmed despite `fault` on the disks of `machines`.
