@@ -13,6 +13,7 @@ import socket
 import ssl
 import stat
 import subprocess
+import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -152,6 +153,34 @@ def test_up_starts_only_the_missing_processes(run_up, run_hulmesh, state_directo
     assert len(pids) == 8 + 3 and pids > survivors
     output = run_hulmesh("bench", "--state-dir", state_directory, "--steps=1", "--tokens=5").stdout
     assert "40/40 verified" in output
+
+
+def test_up_restarts_processes_that_are_still_exiting(run_up, state_directory):
+    run_up(*SMALL_CLUSTER, timeout=120)
+    pids = [read_pid(path.parent) for path in state_directory.glob("*/*/pid")]
+    # At the lowest priority, on the CPU of a busy loop of 1 s, the processes exit slowly.
+    cpus = {max(os.sched_getaffinity(0))}
+    for thread_id in [int(name) for pid in pids for name in os.listdir(f"/proc/{pid}/task")]:
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread_id, cpus)
+            os.setpriority(os.PRIO_PROCESS, thread_id, 19)
+    script = f"""
+import os, time
+os.sched_setaffinity(0, {cpus})
+deadline = time.monotonic() + 1
+print(flush=True)
+while time.monotonic() < deadline:
+    pass
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as busy_process:
+        busy_process.stdout.readline()
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        start_time = time.monotonic()
+        process = run_up(timeout=120, check=False)
+    if process.returncode != 0 and time.monotonic() - start_time > 10:
+        pytest.skip("the exits may have exceeded the 10 s for which up waits")
+    assert "8 of 8 machines" in process.stdout, process.stderr
 
 
 def test_commands_on_a_copy_leave_the_original_running(

@@ -271,6 +271,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   const ClusterConfig& config = running_config ? *running_config : requested_config;
   RequireUnreplacedHost(deployment);
   const bool had_client_group = !deployment.client_group.empty();
+  WaitForExitingProcesses(ListPidPaths(state_directory));
   const bool was_stopped =
       std::ranges::none_of(ListPidPaths(state_directory),
                            [](const fs::path& path) { return FindProcess(path).has_value(); });

@@ -10,6 +10,8 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstdint>
+#include <cstdlib>
 #include <iterator>
 #include <sstream>
 #include <thread>
@@ -25,7 +27,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSignalTimeout = 60s;
+constexpr Duration kExitTimeout = 10s;
 constexpr std::size_t kMaxStatBytes = 1024;
+constexpr std::uint64_t kExitFlags = 0x4 | 0x400;  // The kernel's PF_EXITING and PF_SIGNALED.
+constexpr std::uint64_t kSigkillMask = 1 << (SIGKILL - 1);
 
 struct ProcessStat {
   pid_t pid = 0;
@@ -33,6 +38,7 @@ struct ProcessStat {
   double cpu_ticks = 0;
   int thread_count = 0;
   std::string start_time;
+  bool is_exiting = false;
 };
 
 const std::string& GetBootId() {
@@ -64,12 +70,16 @@ std::optional<ProcessStat> ParseStat(const std::string& line) {
   std::istringstream stream(line.substr(name_end + 1));
   std::vector<std::string> fields(3);  // So that the indexes are the field numbers of proc(5).
   fields.insert(fields.end(), std::istream_iterator<std::string>(stream), {});
-  if (fields.size() <= 23) return std::nullopt;
-  return ProcessStat{.pid = std::stoi(line),
-                     .state = fields[3].front(),
-                     .cpu_ticks = std::stod(fields[14]) + std::stod(fields[15]),
-                     .thread_count = std::stoi(fields[20]),
-                     .start_time = fields[22]};
+  if (fields.size() <= 31) return std::nullopt;
+  const std::uint64_t flags = std::strtoull(fields[9].c_str(), nullptr, 10);
+  const std::uint64_t pending_signals = std::strtoull(fields[31].c_str(), nullptr, 10);
+  return ProcessStat{
+      .pid = std::stoi(line),
+      .state = fields[3].front(),
+      .cpu_ticks = std::stod(fields[14]) + std::stod(fields[15]),
+      .thread_count = std::stoi(fields[20]),
+      .start_time = fields[22],
+      .is_exiting = (flags & kExitFlags) != 0 || (pending_signals & kSigkillMask) != 0};
 }
 
 // The lines of a pid file that do not depend on the process.
@@ -258,6 +268,7 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
   }
   return ProcessInfo{.pid = current->pid,
                      .is_paused = current->state == 'T',
+                     .is_exiting = current->is_exiting,
                      .cpu_seconds = current->cpu_ticks / static_cast<double>(sysconf(_SC_CLK_TCK))};
 }
 
@@ -358,6 +369,15 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
     WaitForProcess(path, [](const auto& process) { return !process; });
   }
   return static_cast<int>(targets.size());
+}
+
+void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths) {
+  const Time deadline = ReadClock() + kExitTimeout;
+  for (const std::filesystem::path& path : pid_paths) {
+    while (FindProcess(path).value_or(ProcessInfo{}).is_exiting && ReadClock() < deadline) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
 }
 
 bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused) {

@@ -19,6 +19,7 @@ namespace hulmesh {
 struct ProcessInfo {
   pid_t pid = 0;  // In the caller's PID namespace; 0 if the process is outside of it.
   bool is_paused = false;
+  bool is_exiting = false;  // It has a pending SIGKILL, or the kernel is releasing its resources.
   double cpu_seconds = 0;
 
   [[nodiscard]] bool IsVisible() const { return pid != 0; }
@@ -58,6 +59,9 @@ pid_t SpawnProcess(const SpawnRequest& request);
 // Kills the live ones of these processes and waits until they have ended. Returns their number.
 // Throws Error, and kills none, if the caller cannot signal one of them.
 int KillProcesses(std::span<const std::filesystem::path> pid_paths);
+
+// Waits for at most 10 s until the exiting ones of these processes have ended.
+void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths);
 
 // Stops or continues a process, and waits until that has taken effect. Returns false if it is dead.
 bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused);
