@@ -1,5 +1,6 @@
 """PyTorch and its wrappers see exactly the experts that a parallelized model serves."""
 
+import gc
 from types import SimpleNamespace
 
 import pytest
@@ -394,3 +395,32 @@ def test_optimizer_from_before_parallelize_may_train_beside_frozen_experts():
             expected_weight = weight.detach() - weight.grad
             optimizer.step()
             assert torch.equal(weight, expected_weight)
+
+
+def test_parallelize_accepts_an_optimizer_wrapper_without_step_hooks():
+    from torch.distributed.optim import PostLocalSGDOptimizer
+
+    model = create_model()
+    optimizer = PostLocalSGDOptimizer(torch.optim.SGD(model.parameters(), lr=1), averager=None)
+    with start_model_cluster(1) as cluster:
+        parallelize_rank(model, cluster, 0, 1)
+        with model.expert_parallelism:
+            run_backward(model, 0)
+            with pytest.raises(hulmesh.Error, match="optimizer was created before parallelize"):
+                optimizer.step()
+
+
+def test_optimizer_from_before_parallelize_is_checked_with_a_closure_and_after_gc_freeze():
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    with start_model_cluster(1) as cluster:
+        parallelize_rank(model, cluster, 0, 1)
+        with model.expert_parallelism:
+            with pytest.raises(hulmesh.Error, match="optimizer was created before parallelize"):
+                optimizer.step(lambda: run_backward(model, 0))
+            optimizer.add_param_group({"params": list_expert_parameters(model)})
+            gc.freeze()
+            try:
+                optimizer.step()
+            finally:
+                gc.unfreeze()

@@ -15,10 +15,11 @@ A program creates an optimizer for a loaded model, and then calls `parallelize`.
 ## Fix
 
 A step of such an optimizer raises, and changes nothing, while an expert has a gradient and is in no optimizer. `parallelize` itself does not raise, since a program may train a model and then parallelize it for inference.
+A step whose `closure` computes the first gradients raises after it has updated the other parameters.
 
 ## Cost
 
-`parallelize` searches the heap once for optimizers.
+`parallelize` searches the heap once for optimizers. Such a step also raises if the program updates the experts itself, as from master weights.
 
 ## Test
 

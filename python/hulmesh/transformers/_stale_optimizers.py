@@ -57,9 +57,9 @@ class StaleOptimizerDetector:
 
 
 def find_expert_optimizers(modules: Iterable[Any]) -> list[Any]:
-    """Returns the optimizers with a parameter of `modules`, but not Accelerate's wrappers."""
+    """Returns the optimizers with a parameter of `modules`, but no wrappers without step hooks."""
     ids = {id(each) for module in modules for each in module.parameters()}
-    optimizers = [each for each in find_optimizers() if "param_groups" in vars(each)]
+    optimizers = [each for each in find_optimizers() if "_optimizer_step_pre_hooks" in vars(each)]
     return [each for each in optimizers if not ids.isdisjoint(list_parameter_ids(each))]
 
 
@@ -68,11 +68,12 @@ def guard_steps(optimizer: Any, get_weights: Callable[[], _Weights]) -> None:
     while an expert with a gradient is in no optimizer."""
     optimized_ids: set[int] = set()
 
-    def check_step(*arguments: object) -> None:
+    def check_step(optimizer: Any, *arguments: object) -> None:
         weights = list(get_weights().values())
         ids = {id(each) for values in weights for each in values.values() if each.grad is not None}
         if ids - optimized_ids:
-            optimized_ids.update(collect_optimized_ids())
+            # After `gc.freeze`, the search of the heap omits `optimizer`.
+            optimized_ids.update(list_parameter_ids(optimizer), collect_optimized_ids())
         if ids - optimized_ids:
             raise Error(
                 "this optimizer was created before parallelize, and cannot update the experts; "
@@ -80,3 +81,5 @@ def guard_steps(optimizer: Any, get_weights: Callable[[], _Weights]) -> None:
             )
 
     optimizer.register_step_pre_hook(torch.compiler.disable(check_step))
+    # The gradients of a step's `closure` do not exist before that step.
+    optimizer.register_step_post_hook(torch.compiler.disable(check_step))
