@@ -11,7 +11,7 @@ every token. The [manual](../docs/performance.md#this-version-against-030) has t
 | a8f6867 | Further fixes | 0.87-0.89 s | 0.86-0.88 s | Not run |
 | 87efc10 | About 50 further fixes | 0.90-0.99 s | 0.91-0.92 s | Not run |
 | 61f88a1 | Nearly the same, on a slower host | 1.00-1.07 s | 1.03-1.06 s | 2.06-2.12 s, against 1.78-1.81 s |
-| a8da329 | All fixes | 0.92-1.04 s | 0.94-0.97 s | In the manual |
+| a8da329 | All fixes of the nodes | 0.92-1.04 s | 0.94-0.97 s | In the manual |
 
 - NW11 held every step of `reference` for its prices, although its load ratio was 0.93. The planner, with its default latency, had shown a cost of 1% on random
   scenarios. Only this measurement showed the 20%, and the rule was narrowed.
