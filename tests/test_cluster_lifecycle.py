@@ -541,3 +541,27 @@ def test_up_refuses_a_running_node_of_another_version(create_hosts, tmp_path):
                 request_id = connection.recv(4096)[:8]
                 connection.send(request_id + bytes(100))
         command.result()
+
+
+@pytest.mark.xfail(reason="OP130: concurrent starts replace each other's pid file", strict=False)
+def test_down_stops_processes_that_started_concurrently_with_up(
+    run_up, run_hulmesh, hulmesh_path, state_directory
+):
+    run_up(*SMALL_CLUSTER)
+    units = [("etcd", f"--member={index}") for index in range(3)]
+    units += [("node", f"--machine={index}") for index in range(8)]
+    for delay in (0, 0.005, 0.01, 0.015, 0.02) * 2:
+        run_hulmesh("down", "--state-dir", state_directory)
+        with contextlib.ExitStack() as cleanup, ThreadPoolExecutor() as executor:
+            launch = executor.submit(run_up, "--no-wait", check=False)
+            time.sleep(delay)
+            processes = []
+            for unit in units:
+                command = [hulmesh_path, *unit, "--state-dir", state_directory]
+                processes.append(cleanup.enter_context(subprocess.Popen(command)))
+                cleanup.callback(processes[-1].kill)
+            launch.result()
+            time.sleep(1)
+            run_hulmesh("down", "--state-dir", state_directory)
+            for process in processes:
+                process.wait(5)

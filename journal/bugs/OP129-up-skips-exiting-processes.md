@@ -18,7 +18,11 @@ Directly after a SIGKILL of a host's processes, `up` fails with "machine N exite
 
 ## Cost
 
-A killed process that cannot exit, as on a stalled disk, delays `up` by 10 s, and then counts as running as before. So does, without the delay, one in another container.
+A killed process that cannot exit, as on a stalled disk, delays `up` by 10 s, and then counts as running as before.
+
+## What remains
+
+`up` still fails directly after a SIGKILL in a child PID namespace, and while an etcd member shuts down after a SIGTERM. No test shows these.
 
 ## Test
 
