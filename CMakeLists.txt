@@ -39,7 +39,7 @@ endif()
 
 include(cmake/add_module.cmake)
 
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <ctime>
 
+#include "control/rebalancer/testing/rebalancer_driver.h"
 #include "placer/host_lists.h"
-#include "rebalancer/testing/rebalancer_driver.h"
+#include "tools/workload/trace.h"
 #include "topology/placement_file.h"
-#include "workload/trace.h"
 
 namespace hulmesh {
 namespace {

@@ -18,13 +18,13 @@
 #include "base/parallel.h"
 #include "io/files.h"
 #include "routing/link_graph.h"
+#include "tools/workload/detour_model.h"
+#include "tools/workload/plan_runner.h"
+#include "tools/workload/random.h"
+#include "tools/workload/static_weights.h"
+#include "tools/workload/trace.h"
 #include "topology/placement_file.h"
 #include "topology/topology_builders.h"
-#include "workload/detour_model.h"
-#include "workload/plan_runner.h"
-#include "workload/random.h"
-#include "workload/static_weights.h"
-#include "workload/trace.h"
 
 namespace hulmesh {
 namespace {

@@ -17,7 +17,7 @@
 
 #include "io/clock.h"
 #include "runtime/file_disk.h"
-#include "store/copy_store.h"
+#include "storage/store/copy_store.h"
 
 namespace hulmesh {
 namespace {

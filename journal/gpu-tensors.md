@@ -16,7 +16,7 @@ A call waits for the current stream, so it cannot be captured in a CUDA graph.
 
 ## Tests
 
-`tests/emulated_gpu.py` supplies a device other than the CPU. The GPU tests run on it everywhere, and also on CUDA where there is one.
+`tests/support/emulated_gpu.py` supplies a device other than the CPU. The GPU tests run on it everywhere, and also on CUDA where there is one.
 
 **No real GPU has run them.** The emulation does not check streams, pinning or a real DLPack producer, and the whole-model tests on CUDA are skipped without a GPU.
 `tools/measure_gpu_staging.py` is written to measure the copies, and has no results yet.

@@ -113,7 +113,7 @@ that fail those checks, which makes the bug quieter. It gave 2 and 18 `P1` viola
 No rule of the simulator or the history checker became weaker. Two unit tests did, by design:
 
 - `DrainsSlowPortOfHotHost...` slows both directions, where it slowed one. Its old form fails (4.3 at
-  10%), because such a port now keeps traffic that the transport detours. `tests/test_plan.py` holds that
+  10%), because such a port now keeps traffic that the transport detours. `tests/tools/test_plan.py` holds that
   case to 1.2, but through the planner's model of the detours.
 - `SpreadsPersistentStallsEvenly` expects the full slowdown after 200 rounds, where it was 11, because
   the estimate of a real network's rate is now smoothed.
@@ -158,7 +158,7 @@ Checking now takes longer than recording: 4 minutes on one core for the 60 s of 
 large runs were therefore started with `run`, each while the previous record was being checked.
 
 Listing the promises of all pages showed one without a test: a node stops if etcd contradicts it.
-`tests/test_etcd_restore.py` now restores an old copy of all three members, and it passed without a change to
+`tests/etcd/test_etcd_restore.py` now restores an old copy of all three members, and it passed without a change to
 the product.
 
 The link connector's test gained a warm-up before it sets the descriptor limit to 0, because UBSan needs a

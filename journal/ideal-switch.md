@@ -43,7 +43,7 @@ three objectives on three threads, against 0.024 s for `two_replicas` and 0.006 
 Dispatch, combine and the overlapped load are minimized separately. Their optima differ with one-way
 faults, and the overlapped port also carries the machine's own tokens.
 
-`tests/test_ideal_switch.py` compares the overlapped load with a linear program over all host sets on
+`tests/tools/test_ideal_switch.py` compares the overlapped load with a linear program over all host sets on
 3x3x2. The relative differences in its three cases were below 1e-7.
 
 ## A ratio below 1

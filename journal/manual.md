@@ -16,6 +16,6 @@ What `--help`, a docstring or a public header already said was cut, such as the 
 
 ## Keeping it true
 
-The old reference said that `--window` was 1 and that `--fsync` was off, a release after both had changed. `tests/test_manual.py` now runs each page's blocks in order, and
+The old reference said that `--window` was 1 and that `--fsync` was off, a release after both had changed. `tests/tools/test_manual.py` now runs each page's blocks in order, and
 checks every flag of a command and every link. It cannot check a default in a table, or a block that needs other hosts or root, beyond its flags.
-`tests/test_released_interface.py` reads the first release's manual and examples from git, and runs them on a smaller torus.
+`tests/client/test_released_interface.py` reads the first release's manual and examples from git, and runs them on a smaller torus.

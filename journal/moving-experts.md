@@ -9,7 +9,7 @@ The caller writes a parallelized model's experts in its own thread, and the libr
 3. A replica that a move has added does not serve the checkpoint's weights once another host has found that expert modified.
 4. No modified expert that may have served is dropped.
 
-Invariant 2 holds for the first 10 s of a change. A later write abandons the change if its process finds it before the switch. `tests/test_python_torch_random_moves.py` checks the first three with random writes, moves, rejections and pauses of separate processes.
+Invariant 2 holds for the first 10 s of a change. A later write abandons the change if its process finds it before the switch. `tests/pytorch/test_python_torch_random_moves.py` checks the first three with random writes, moves, rejections and pauses of separate processes.
 
 ## What no fix can reach
 

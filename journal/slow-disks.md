@@ -42,4 +42,4 @@ step would take 8 s. One run each, of 14 steps, all verified, with the disk name
 | Version 0.2.0 | 0.76 | 1.04 | 1.89 |
 | Now | 0.74 | 1.01 | 0.83 |
 
-`tests/test_copy_placement.py` blocks all writes of one node, also of the root, while steps and fetches go on.
+`tests/storage/test_copy_placement.py` blocks all writes of one node, also of the root, while steps and fetches go on.

@@ -178,7 +178,7 @@ using PlacementCallback = std::function<void(int rank, const PlacementMap& exper
 using WeightCallback = std::function<void(int rank, const PlacementMap& experts)>;
 
 // The other replicas of a worker's experts, and what its model's workers have declared about their
-// weights. For the Transformers connector; see src/commit/README.md.
+// weights. For the Transformers connector; see src/control/commit/README.md.
 struct ReplicaStatus {
   using Ranks = std::vector<std::uint16_t>;
   PlacementMap experts;  // All that the rank must hold: one row, or one per layer.

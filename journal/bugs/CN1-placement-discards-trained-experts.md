@@ -26,4 +26,4 @@ One placement request for each backward step. The job stops until the previous p
 
 ## Test
 
-`test_trained_experts_outlast_a_placement_that_is_applied_without_their_machines` and `test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed` in `tests/test_python_torch_moving_experts.py`.
+`test_trained_experts_outlast_a_placement_that_is_applied_without_their_machines` and `test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed` in `tests/pytorch/test_python_torch_moving_experts.py`.

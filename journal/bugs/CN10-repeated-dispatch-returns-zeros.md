@@ -22,4 +22,4 @@ A program that relied on the zeros must catch the exception.
 
 ## Test
 
-`test_deep_ep_ranks_stay_in_step_and_keep_their_row_order_when_a_machine_dies` in `tests/test_python_torch_deep_ep.py`, and `test_refusals_have_the_layout_and_device_of_the_call` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_deep_ep_ranks_stay_in_step_and_keep_their_row_order_when_a_machine_dies` in `tests/pytorch/test_python_torch_deep_ep.py`, and `test_refusals_have_the_layout_and_device_of_the_call` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -26,4 +26,4 @@ A dependency on the arguments of PyTorch's `_engine_run_backward`.
 
 ## Test
 
-`test_parameter_that_a_row_of_zeros_does_not_reach_may_be_selected` in `tests/test_python_torch_accumulator_hooks.py`. The test after it is an expected failure.
+`test_parameter_that_a_row_of_zeros_does_not_reach_may_be_selected` in `tests/pytorch/test_python_torch_accumulator_hooks.py`. The test after it is an expected failure.

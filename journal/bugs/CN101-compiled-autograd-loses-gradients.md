@@ -22,4 +22,4 @@ A reentrant checkpoint in a part of an expert then raises (CN98).
 
 ## Test
 
-`test_expert_gets_its_gradient_under_compiled_autograd` in `tests/test_python_torch_accumulator_hooks.py`.
+`test_expert_gets_its_gradient_under_compiled_autograd` in `tests/pytorch/test_python_torch_accumulator_hooks.py`.

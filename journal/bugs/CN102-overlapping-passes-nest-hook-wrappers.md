@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_overlapping_passes_of_two_threads_restore_a_hook` in `tests/test_python_torch_accumulator_hooks.py`.
+`test_overlapping_passes_of_two_threads_restore_a_hook` in `tests/pytorch/test_python_torch_accumulator_hooks.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_hooks_of_selected_inputs_run_once_for_two_calls` in `tests/test_python_torch_accumulator_hooks.py`.
+`test_hooks_of_selected_inputs_run_once_for_two_calls` in `tests/pytorch/test_python_torch_accumulator_hooks.py`.

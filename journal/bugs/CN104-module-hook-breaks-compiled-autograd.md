@@ -22,4 +22,4 @@ The import uses a private function of the compiler.
 
 ## Test
 
-`test_expert_gets_its_gradient_under_compiled_autograd` in `tests/test_python_torch_accumulator_hooks.py`.
+`test_expert_gets_its_gradient_under_compiled_autograd` in `tests/pytorch/test_python_torch_accumulator_hooks.py`.

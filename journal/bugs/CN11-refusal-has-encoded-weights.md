@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_refusal_in_the_step_of_the_weights_has_the_sums_of_the_rows` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_refusal_in_the_step_of_the_weights_has_the_sums_of_the_rows` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

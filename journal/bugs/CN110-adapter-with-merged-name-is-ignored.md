@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_adapter_with_the_name_of_a_merged_one_is_rejected` in `tests/test_python_torch_adapters.py`.
+`test_adapter_with_the_name_of_a_merged_one_is_rejected` in `tests/pytorch/test_python_torch_adapters.py`.

@@ -22,4 +22,4 @@ Such a pass waits for its commit before the model's head.
 
 ## Test
 
-`test_pass_without_the_hooks_of_the_model_waits_for_its_acknowledgements` in `tests/test_python_torch_adapters.py`.
+`test_pass_without_the_hooks_of_the_model_waits_for_its_acknowledgements` in `tests/pytorch/test_python_torch_adapters.py`.

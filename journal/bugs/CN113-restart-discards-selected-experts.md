@@ -26,4 +26,4 @@ Training with frozen experts reads the status every 30 s in each process.
 
 ## Test
 
-`test_restart_beside_frozen_experts_is_rejected_if_it_discards_trained_ones` in `tests/test_python_torch_trained_restarts.py`, with an expected failure for what remains.
+`test_restart_beside_frozen_experts_is_rejected_if_it_discards_trained_ones` in `tests/pytorch/test_python_torch_trained_restarts.py`, with an expected failure for what remains.

@@ -22,4 +22,4 @@ One read of the status for each save by `Trainer`, and one more job for each tra
 
 ## Test
 
-`test_trainer_does_not_save_if_only_another_process_trains_experts` in `tests/test_python_torch_checkpoints.py`.
+`test_trainer_does_not_save_if_only_another_process_trains_experts` in `tests/pytorch/test_python_torch_checkpoints.py`.

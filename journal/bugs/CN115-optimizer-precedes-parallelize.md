@@ -23,4 +23,4 @@ A step whose `closure` computes the first gradients raises after it has updated 
 
 ## Test
 
-`test_optimizer_from_before_parallelize_raises_until_it_has_the_experts` in `tests/test_python_torch_expert_parameters.py`.
+`test_optimizer_from_before_parallelize_raises_until_it_has_the_experts` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_close_without_wait_does_not_wait_for_an_unacknowledged_step` in `tests/test_python_torch_serving.py`.
+`test_close_without_wait_does_not_wait_for_an_unacknowledged_step` in `tests/pytorch/test_python_torch_serving.py`.

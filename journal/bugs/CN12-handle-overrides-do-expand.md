@@ -22,4 +22,4 @@ A caller that omitted `do_expand=True` with an expanded handle must pass it.
 
 ## Test
 
-`test_dispatch_with_a_handle_follows_do_expand` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_dispatch_with_a_handle_follows_do_expand` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_combined_weights_are_exact_in_the_whole_range_of_float32` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_combined_weights_are_exact_in_the_whole_range_of_float32` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ The buffer holds the outputs of one step.
 
 ## Test
 
-`test_destroy_raises_the_failure_of_the_last_combine` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_destroy_raises_the_failure_of_the_last_combine` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

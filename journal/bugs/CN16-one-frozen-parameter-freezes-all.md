@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_frozen_parameter_of_the_experts_leaves_the_others_trainable` in `tests/test_python_torch_expert_parameters.py`.
+`test_frozen_parameter_of_the_experts_leaves_the_others_trainable` in `tests/pytorch/test_python_torch_expert_parameters.py`.

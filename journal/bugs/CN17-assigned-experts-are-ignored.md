@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_assigned_parameters_are_served` in `tests/test_python_torch_expert_parameters.py`.
+`test_assigned_parameters_are_served` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ Extra expert calls, once for each layer and placement. They and those of the bac
 
 ## Test
 
-`test_experts_get_their_gradient_if_the_inputs_are_frozen` and `test_frozen_experts_are_not_recorded_until_they_are_trainable` in `tests/test_python_torch_exchange_gradients.py`.
+`test_experts_get_their_gradient_if_the_inputs_are_frozen` and `test_frozen_experts_are_not_recorded_until_they_are_trainable` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

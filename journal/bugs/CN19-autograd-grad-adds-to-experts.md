@@ -22,4 +22,4 @@ The caller's pass reaches the parameters' hooks too (CN91, CN98).
 
 ## Test
 
-`test_selected_gradients_leave_the_others_alone` and `test_hook_of_an_expert_applies_once` in `tests/test_python_torch_exchange_gradients.py`.
+`test_selected_gradients_leave_the_others_alone` and `test_hook_of_an_expert_applies_once` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

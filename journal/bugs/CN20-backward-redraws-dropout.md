@@ -22,4 +22,4 @@ One more forward computation of the experts in each backward pass of `exchange`.
 
 ## Test
 
-`test_backward_through_random_experts_raises` in `tests/test_python_torch_exchange_gradients.py`.
+`test_backward_through_random_experts_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_backward_through_expanded_fp8_rows_raises` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_backward_through_expanded_fp8_rows_raises` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

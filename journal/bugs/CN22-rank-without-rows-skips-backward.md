@@ -22,4 +22,4 @@ The first layer also returns the gradient of its rows.
 
 ## Test
 
-`test_experts_alone_train_although_a_rank_receives_no_row` and `test_backward_in_evaluation_mode_raises_if_only_the_experts_and_the_head_train` in `tests/test_python_torch_expert_parameters.py`.
+`test_experts_alone_train_although_a_rank_receives_no_row` and `test_backward_in_evaluation_mode_raises_if_only_the_experts_and_the_head_train` in `tests/pytorch/test_python_torch_expert_parameters.py`.

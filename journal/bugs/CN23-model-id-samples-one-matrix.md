@@ -22,4 +22,4 @@ Default ids change. Models that differ only in other rows still need explicit on
 
 ## Test
 
-`test_models_that_differ_in_one_projection_serve_no_sum_together` in `tests/test_python_torch_weight_versions.py`.
+`test_models_that_differ_in_one_projection_serve_no_sum_together` in `tests/pytorch/test_python_torch_weight_versions.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_directory_that_was_saved_twice_gives_one_model` in `tests/test_python_torch_checkpoints.py`.
+`test_directory_that_was_saved_twice_gives_one_model` in `tests/pytorch/test_python_torch_checkpoints.py`.

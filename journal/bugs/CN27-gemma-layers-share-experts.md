@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_checkpoint_with_other_names_gives_the_plain_model` and `test_tensor_under_two_names_is_rejected` in `tests/test_python_torch_checkpoints.py`.
+`test_checkpoint_with_other_names_gives_the_plain_model` and `test_tensor_under_two_names_is_rejected` in `tests/pytorch/test_python_torch_checkpoints.py`.

@@ -22,4 +22,4 @@ Two failed steps.
 
 ## Test
 
-`test_processes_exit_although_one_has_never_connected` in `tests/test_python_torch_serving.py`.
+`test_processes_exit_although_one_has_never_connected` in `tests/pytorch/test_python_torch_serving.py`.

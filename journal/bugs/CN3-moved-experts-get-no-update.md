@@ -22,4 +22,4 @@ Any other reference to a dropped parameter raises too.
 
 ## Test
 
-`test_training_asks_for_a_new_optimizer_after_experts_have_moved` in `tests/test_python_torch_moving_experts.py`.
+`test_training_asks_for_a_new_optimizer_after_experts_have_moved` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ One more collective in the constructor.
 
 ## Test
 
-`test_rank_that_dies_before_its_first_dispatch_fails_no_call` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_rank_that_dies_before_its_first_dispatch_fails_no_call` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ A program that needs its own default group must create it before `parallelize`.
 
 ## Test
 
-`test_models_follow_each_other_under_torchrun` in `tests/test_python_torch_launchers.py`.
+`test_models_follow_each_other_under_torchrun` in `tests/pytorch/test_python_torch_launchers.py`.

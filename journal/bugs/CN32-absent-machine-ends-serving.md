@@ -22,4 +22,4 @@ A dead machine delays the exit by `timeout`, and a dead process by 5 s.
 
 ## Test
 
-`test_serving_outlasts_the_restart_of_a_machine` and `test_all_processes_exit_although_a_machine_stays_dead` in `tests/test_python_torch_serving.py`.
+`test_serving_outlasts_the_restart_of_a_machine` and `test_all_processes_exit_although_a_machine_stays_dead` in `tests/pytorch/test_python_torch_serving.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_restarted_process_generates_while_another_only_serves` in `tests/test_python_torch_serving.py`.
+`test_restarted_process_generates_while_another_only_serves` in `tests/pytorch/test_python_torch_serving.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_forked_process_serves_until_the_other_has_finished_unless_it_fails` in `tests/test_python_torch_launchers.py`.
+`test_forked_process_serves_until_the_other_has_finished_unless_it_fails` in `tests/pytorch/test_python_torch_launchers.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_processes_of_a_shell_generate_through_the_death_of_the_first` in `tests/test_python_torch_launchers.py`.
+`test_processes_of_a_shell_generate_through_the_death_of_the_first` in `tests/pytorch/test_python_torch_launchers.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_process_that_only_serves_is_no_stuck_step` in `tests/test_python_torch_serving.py`.
+`test_process_that_only_serves_is_no_stuck_step` in `tests/pytorch/test_python_torch_serving.py`.

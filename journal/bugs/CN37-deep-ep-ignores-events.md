@@ -22,4 +22,4 @@ One CUDA event a call.
 
 ## Test
 
-`tests/test_python_torch_streams.py`.
+`tests/pytorch/test_python_torch_streams.py`.

@@ -22,4 +22,4 @@ The host no longer overlaps with that copy.
 
 ## Test
 
-`test_copies_of_results_have_ended_when_a_call_returns` in `tests/test_python_torch_streams.py`.
+`test_copies_of_results_have_ended_when_a_call_returns` in `tests/pytorch/test_python_torch_streams.py`.

@@ -22,4 +22,4 @@ One wait for the stream after each optimizer step.
 
 ## Test
 
-`test_experts_run_after_the_updates_on_the_stream_of_connect` in `tests/test_python_torch_streams.py`.
+`test_experts_run_after_the_updates_on_the_stream_of_connect` in `tests/pytorch/test_python_torch_streams.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_experts_do_not_move_after_their_file_is_overwritten` and `test_experts_move_after_their_file_is_replaced_by_another` in `tests/test_python_torch_moving_experts.py`.
+`test_experts_do_not_move_after_their_file_is_overwritten` and `test_experts_move_after_their_file_is_replaced_by_another` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_state_for_the_original_experts_is_rejected_before_anything_loads` and `test_adapter_on_the_experts_is_rejected_unless_it_was_merged` in `tests/test_python_torch_expert_parameters.py`.
+`test_state_for_the_original_experts_is_rejected_before_anything_loads` and `test_adapter_on_the_experts_is_rejected_unless_it_was_merged` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_rejected` in `tests/test_python_torch_expert_parameters.py`.
+`test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_rejected` in `tests/pytorch/test_python_torch_expert_parameters.py`.

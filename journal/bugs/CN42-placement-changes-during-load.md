@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_placement_may_change_while_the_experts_are_read` in `tests/test_python_torch_moving_experts.py`.
+`test_placement_may_change_while_the_experts_are_read` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ Another job's tokens wait for the update too, at most for the client's timeout. 
 
 ## Test
 
-`test_next_exchange_has_the_updated_experts_of_a_slower_rank` and `test_exchange_after_a_two_call_backward_has_the_updated_experts` in `tests/test_python_torch_exchange_gradients.py`.
+`test_next_exchange_has_the_updated_experts_of_a_slower_rank` and `test_exchange_after_a_two_call_backward_has_the_updated_experts` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

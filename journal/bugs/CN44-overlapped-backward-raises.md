@@ -22,4 +22,4 @@ One more step for each overlapped micro-batch and layer.
 
 ## Test
 
-`test_overlapped_micro_batches_have_their_gradients` in `tests/test_python_torch_exchange_gradients.py`.
+`test_overlapped_micro_batches_have_their_gradients` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_start_outlasts_an_outage_of_the_cluster` and `test_start_waits_for_the_machine_of_its_process` in `tests/test_python_torch_serving.py`.
+`test_start_outlasts_an_outage_of_the_cluster` and `test_start_waits_for_the_machine_of_its_process` in `tests/pytorch/test_python_torch_serving.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_start_follows_a_placement_that_needs_no_absent_process` in `tests/test_python_torch_serving.py`.
+`test_start_follows_a_placement_that_needs_no_absent_process` in `tests/pytorch/test_python_torch_serving.py`.

@@ -22,4 +22,4 @@ One copy of the inputs in training.
 
 ## Test
 
-`test_inputs_may_change_after_submit` and `test_terms_may_change_after_submit_combine` in `tests/test_python_torch_exchange_gradients.py`.
+`test_inputs_may_change_after_submit` and `test_terms_may_change_after_submit_combine` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

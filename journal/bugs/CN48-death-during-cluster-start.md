@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_python_shared_cluster.py`.
+`tests/client/test_python_shared_cluster.py`.

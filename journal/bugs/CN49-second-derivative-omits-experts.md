@@ -22,4 +22,4 @@ It raises also if that graph is never used.
 
 ## Test
 
-`test_second_derivative_raises` in `tests/test_python_torch_exchange_gradients.py`.
+`test_second_derivative_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-The two tests of a successful exit in `tests/test_python_torch_serving.py`.
+The two tests of a successful exit in `tests/pytorch/test_python_torch_serving.py`.

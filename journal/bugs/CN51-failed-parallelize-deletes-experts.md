@@ -22,4 +22,4 @@ They stay in memory until `parallelize` returns.
 
 ## Test
 
-`test_checkpoint_that_differs_from_the_loaded_model_is_rejected` in `tests/test_python_torch_moving_experts.py`.
+`test_checkpoint_that_differs_from_the_loaded_model_is_rejected` in `tests/pytorch/test_python_torch_moving_experts.py`.

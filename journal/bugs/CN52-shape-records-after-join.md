@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_ranks_select_the_same_clusters_after_a_join` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_ranks_select_the_same_clusters_after_a_join` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ Once `torch.distributed.optim` is imported, each optimizer step inspects its cal
 
 ## Test
 
-`test_optimizers_that_synchronize_parameters_reject_the_experts` in `tests/test_python_torch_expert_parameters.py`.
+`test_optimizers_that_synchronize_parameters_reject_the_experts` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ One more call, only in those cases. For randomness from outside PyTorch, see CN8
 
 ## Test
 
-`test_backward_through_dropout_of_a_small_adapter_raises` and `test_random_numbers_of_another_thread_do_not_fail_backward` in `tests/test_python_torch_exchange_gradients.py`.
+`test_backward_through_dropout_of_a_small_adapter_raises` and `test_random_numbers_of_another_thread_do_not_fail_backward` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

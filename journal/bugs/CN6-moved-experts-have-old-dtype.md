@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_moved_experts_have_the_current_dtype_and_stay_frozen` in `tests/test_python_torch_moving_experts.py`.
+`test_moved_experts_have_the_current_dtype_and_stay_frozen` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ Two tensor operations for each parameter and call, which copy only during a conv
 
 ## Test
 
-`test_experts_are_served_during_a_conversion_of_their_dtype` in `tests/test_python_torch_expert_parameters.py`.
+`test_experts_are_served_during_a_conversion_of_their_dtype` in `tests/pytorch/test_python_torch_expert_parameters.py`.

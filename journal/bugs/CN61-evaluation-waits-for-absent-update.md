@@ -34,4 +34,4 @@ If the optimizers omit a trainable expert, the first evaluation after a backward
 
 ## Test
 
-`test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step`, `test_evaluation_waits_for_the_copy_of_master_weights`, `test_evaluation_waits_for_a_manual_update_after_the_step_of_another_optimizer`, and the case `update_with_zero_gradients` of `test_evaluation_of_one_rank_waits_for_the_update_of_the_other`, in `tests/test_python_torch_weight_versions.py`. `test_evaluation_without_a_barrier_waits_for_a_late_manual_update` is an expected failure.
+`test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step`, `test_evaluation_waits_for_the_copy_of_master_weights`, `test_evaluation_waits_for_a_manual_update_after_the_step_of_another_optimizer`, and the case `update_with_zero_gradients` of `test_evaluation_of_one_rank_waits_for_the_update_of_the_other`, in `tests/pytorch/test_python_torch_weight_versions.py`. `test_evaluation_without_a_barrier_waits_for_a_late_manual_update` is an expected failure.

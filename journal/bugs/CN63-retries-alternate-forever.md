@@ -51,4 +51,4 @@ The nodes' message `UnnoticedCall` has one more field. With a collective between
 
 ## Test
 
-`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.
+`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/pytorch/test_python_torch_pass_pairing.py`, with expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/client/test_python_inputs.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_destroy_raises_the_failure_of_a_later_step_that_was_combined_first` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_destroy_raises_the_failure_of_a_later_step_that_was_combined_first` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

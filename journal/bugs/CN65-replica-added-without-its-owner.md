@@ -14,7 +14,7 @@ The cluster does not wait for the approval of an absent worker, and no process k
 
 ## Fix
 
-The log has each worker's [weight state](../../src/commit/README.md#modified-weights).
+The log has each worker's [weight state](../../src/control/commit/README.md#modified-weights).
 
 - Before an expert call, a process compares the expert's version counters and its first and last rows. It declares a change before it computes with it.
   Once the caller has accessed the parameters, it also compares the checksum: in the first call after `get_expert_parameters()`, and otherwise in 2% of its time.
@@ -40,4 +40,4 @@ The tokens of a dead process that had changed an expert stay refused until it, o
 ## Test
 
 `test_overwritten_expert_of_an_absent_process_gets_no_replica`, `test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` and the tests after them in
-`tests/test_python_torch_moving_experts.py`. `test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint` is an expected failure.
+`tests/pytorch/test_python_torch_moving_experts.py`. `test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint` is an expected failure.

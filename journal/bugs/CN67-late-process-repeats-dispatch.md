@@ -22,4 +22,4 @@ None; CN63 has another fix.
 
 ## Test
 
-`test_process_that_is_late_for_two_passes_sees_both_failures` in `tests/test_python_torch_expert_parameters.py`.
+`test_process_that_is_late_for_two_passes_sees_both_failures` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -26,4 +26,4 @@ None; CN58 has another fix.
 
 ## Test
 
-`test_experts_train_if_the_inputs_of_only_one_process_need_a_gradient` in `tests/test_python_torch_expert_parameters.py`.
+`test_experts_train_if_the_inputs_of_only_one_process_need_a_gradient` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_last_layer_accumulates_gradients_above_layers_in_evaluation_mode` in `tests/test_python_torch_expert_parameters.py`.
+`test_last_layer_accumulates_gradients_above_layers_in_evaluation_mode` in `tests/pytorch/test_python_torch_expert_parameters.py`.

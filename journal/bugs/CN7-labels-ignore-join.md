@@ -22,4 +22,4 @@ A caller that ignores `JOIN` used to pair up again by accident, and no longer do
 
 ## Test
 
-`test_ranks_that_restart_after_a_join_pair_the_same_layers` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_ranks_that_restart_after_a_join_pair_the_same_layers` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode` in `tests/test_python_torch_weight_versions.py`.
+`test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode` in `tests/pytorch/test_python_torch_weight_versions.py`.

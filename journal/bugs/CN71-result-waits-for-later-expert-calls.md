@@ -34,5 +34,5 @@ One more lock in each expert call with `tensors=True`.
 
 ## Test
 
-`test_result_of_a_finished_step_does_not_wait_for_a_later_one` in `tests/test_python_torch_exchange_gradients.py`, an expected failure with gradients enabled.
+`test_result_of_a_finished_step_does_not_wait_for_a_later_one` in `tests/pytorch/test_python_torch_exchange_gradients.py`, an expected failure with gradients enabled.
 `test_result_of_a_finished_step_does_not_wait_for_queued_expert_calls` shows the fixed part.

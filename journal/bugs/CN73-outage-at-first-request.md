@@ -22,4 +22,4 @@ With a stopped cluster, `parallelize` raises after 30 s instead of at once.
 
 ## Test
 
-`test_start_begins_during_an_outage_of_the_cluster` in `tests/test_python_torch_serving.py`.
+`test_start_begins_during_an_outage_of_the_cluster` in `tests/pytorch/test_python_torch_serving.py`.

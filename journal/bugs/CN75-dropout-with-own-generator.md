@@ -23,4 +23,4 @@ The first backward pass imports `torch._dynamo`, which takes 1 to 2 s.
 
 ## Test
 
-`test_backward_through_dropout_of_a_small_adapter_raises` and `test_backward_through_dropout_with_a_forked_generator_raises` in `tests/test_python_torch_exchange_gradients.py`.
+`test_backward_through_dropout_of_a_small_adapter_raises` and `test_backward_through_dropout_with_a_forked_generator_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

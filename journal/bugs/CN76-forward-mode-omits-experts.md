@@ -22,4 +22,4 @@ One check per tensor.
 
 ## Test
 
-`test_forward_mode_differentiation_raises` in `tests/test_python_torch_exchange_gradients.py`, and `test_tangent_of_an_expert_parameter_raises` in `tests/test_python_torch_expert_parameters.py`.
+`test_forward_mode_differentiation_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`, and `test_tangent_of_an_expert_parameter_raises` in `tests/pytorch/test_python_torch_expert_parameters.py`.

@@ -22,4 +22,4 @@ One attribute lookup per removed parameter in each layer.
 
 ## Test
 
-`test_functional_call_with_the_original_experts_raises` in `tests/test_python_torch_expert_parameters.py`.
+`test_functional_call_with_the_original_experts_raises` in `tests/pytorch/test_python_torch_expert_parameters.py`.

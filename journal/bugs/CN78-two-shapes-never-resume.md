@@ -30,4 +30,4 @@ On clusters that the buffer starts, a layer checks for the marker three times, a
 
 ## Test
 
-`test_ranks_select_the_same_clusters_after_a_join`, `test_handles_and_a_dead_machine_on_another_cluster_outlast_a_join` and `test_skipped_combine_that_times_out_on_one_of_two_clusters_shifts_no_layer` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_ranks_select_the_same_clusters_after_a_join`, `test_handles_and_a_dead_machine_on_another_cluster_outlast_a_join` and `test_skipped_combine_that_times_out_on_one_of_two_clusters_shifts_no_layer` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_argument_error_before_the_step_shifts_no_layer` and `test_idle_rank_may_have_one_dimensional_ids` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_argument_error_before_the_step_shifts_no_layer` and `test_idle_rank_may_have_one_dimensional_ids` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

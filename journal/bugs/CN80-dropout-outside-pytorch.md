@@ -42,5 +42,5 @@ Another library's reentrant checkpoint still hides its graph, as does PyTorch's 
 ## Test
 
 `test_backward_through_numpy_dropout_of_a_new_adapter_raises`, `test_backward_through_a_random_gradient_raises` and `test_unused_saved_values_change_no_gradient`
-are in `tests/test_python_torch_exchange_gradients.py`. So is `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises`.
+are in `tests/pytorch/test_python_torch_exchange_gradients.py`. So is `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises`.
 `test_backward_through_a_random_gradient_in_float16_raises`, `test_backward_through_numpy_dropout_behind_an_unconverted_checkpoint_raises`, `test_backward_after_a_rare_random_choice_of_the_forward_pass_raises` and `test_backward_through_a_random_function_without_comparable_gradients_raises` are expected failures.

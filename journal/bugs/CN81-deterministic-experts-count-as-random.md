@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_unused_generator_of_an_operation_does_not_fail_backward` and `test_backward_through_rare_dropout_in_an_operation_raises` in `tests/test_python_torch_exchange_gradients.py`.
+`test_unused_generator_of_an_operation_does_not_fail_backward` and `test_backward_through_rare_dropout_in_an_operation_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

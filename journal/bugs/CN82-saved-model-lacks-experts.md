@@ -28,4 +28,4 @@ To train experts, `Trainer` needs `save_strategy="no"`. CN114 covers a saving pr
 
 ## Test
 
-`test_save_pretrained_raises_where_it_would_lose_experts` and `test_trainer_loads_the_state_of_another_rank_only_with_frozen_experts` in `tests/test_python_torch_checkpoints.py`.
+`test_save_pretrained_raises_where_it_would_lose_experts` and `test_trainer_loads_the_state_of_another_rank_only_with_frozen_experts` in `tests/pytorch/test_python_torch_checkpoints.py`.

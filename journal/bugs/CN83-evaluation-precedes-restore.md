@@ -18,4 +18,4 @@ None is possible; the manual now shows the barrier. Take two programs in which a
 
 ## Test
 
-`test_evaluation_uses_the_restored_experts_of_all_processes` in `tests/test_python_torch_weight_versions.py`, an expected failure without the barrier.
+`test_evaluation_uses_the_restored_experts_of_all_processes` in `tests/pytorch/test_python_torch_weight_versions.py`, an expected failure without the barrier.

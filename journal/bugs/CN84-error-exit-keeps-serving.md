@@ -33,4 +33,4 @@ not an earlier lookup of `sys.exit`. It was undone in review: CPython forbids ch
 
 ## Test
 
-`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/test_python_torch_serving.py`, an expected failure with `raise SystemExit(1)`.
+`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/pytorch/test_python_torch_serving.py`, an expected failure with `raise SystemExit(1)`.

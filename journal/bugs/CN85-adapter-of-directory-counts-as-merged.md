@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_directory_with_an_adapter_on_the_experts_is_rejected` in `tests/test_python_torch_checkpoints.py`, with a mock of PEFT's configuration.
+`test_directory_with_an_adapter_on_the_experts_is_rejected` in `tests/pytorch/test_python_torch_checkpoints.py`, with a mock of PEFT's configuration.

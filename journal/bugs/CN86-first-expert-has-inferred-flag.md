@@ -38,4 +38,4 @@ Each process connects one more client during each change of the placement, and r
 
 ## Test
 
-`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the five tests after it, of which the fourth is an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the five tests after it, of which the fourth is an expected failure, in `tests/pytorch/test_python_torch_moving_experts.py`.

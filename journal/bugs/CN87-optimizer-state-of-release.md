@@ -26,4 +26,4 @@ Sorting by slot without those fields restored the moments. But a worker got a pr
 
 ## Test
 
-`test_parameters_have_the_slot_order_of_the_release` in `tests/test_python_torch_moving_experts.py`.
+`test_parameters_have_the_slot_order_of_the_release` in `tests/pytorch/test_python_torch_moving_experts.py`.

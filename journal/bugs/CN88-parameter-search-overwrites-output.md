@@ -24,4 +24,4 @@ One function object for each expert call, and one copy of the outputs in each ca
 
 ## Test
 
-`test_reused_output_is_copied_before_another_call_can_begin` and `test_function_that_reuses_its_output_without_gradients_is_not_random` in `tests/test_python_torch_exchange_gradients.py`.
+`test_reused_output_is_copied_before_another_call_can_begin` and `test_function_that_reuses_its_output_without_gradients_is_not_random` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -28,5 +28,5 @@ Skipping a batch after an exception before the first MoE layer stays open (CN63)
 
 ## Test
 
-In `tests/test_python_torch_pass_pairing.py`: `test_process_that_repeats_a_call_alone_shifts_no_iteration`, `test_process_repeats_a_call_alone_in_the_first_pass_after_a_join`,
+In `tests/pytorch/test_python_torch_pass_pairing.py`: `test_process_that_repeats_a_call_alone_shifts_no_iteration`, `test_process_repeats_a_call_alone_in_the_first_pass_after_a_join`,
 and `test_late_process_fails_the_pass_that_one_process_has_repeated`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_reordered_dispatches_with_handles_mix_no_rows` and `test_reordered_backward_passes_of_a_client_raise` in `tests/test_python_torch_deep_ep_faults.py`.
+`test_reordered_dispatches_with_handles_mix_no_rows` and `test_reordered_backward_passes_of_a_client_raise` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -22,4 +22,4 @@ The next pass fails with one more `JOIN`, on all processes.
 
 ## Test
 
-`test_training_resumes_if_a_process_misses_a_pass_after_a_join` in `tests/test_python_torch_pass_pairing.py`.
+`test_training_resumes_if_a_process_misses_a_pass_after_a_join` in `tests/pytorch/test_python_torch_pass_pairing.py`.

@@ -31,4 +31,4 @@ The hooks of such a parameter are wrapped during the backward pass (CN98).
 
 ## Test
 
-`test_selected_parameter_with_hooks_gets_its_gradient` and `test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration` in `tests/test_python_torch_exchange_gradients.py`.
+`test_selected_parameter_with_hooks_gets_its_gradient` and `test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -31,5 +31,5 @@ Those programs get the warning too. A write through `.data`, to a frozen paramet
 
 ## Test
 
-`test_backward_raises_after_a_write_to_a_parameter` in `tests/test_python_torch_exchange_gradients.py`, an expected failure.
+`test_backward_raises_after_a_write_to_a_parameter` in `tests/pytorch/test_python_torch_exchange_gradients.py`, an expected failure.
 A fix must pass `test_expert_that_writes_its_parameter_trains_with_two_micro_batches` and `test_hook_updates_a_parameter_that_has_a_slice_for_each_layer`.

@@ -26,4 +26,4 @@ Three queries in each such call, if PyTorch is imported.
 
 ## Test
 
-`test_trace_of_an_exchange_raises` and `test_pre_dispatch_trace_permits_the_exchange_of_another_thread` in `tests/test_python_torch_exchange_gradients.py`.
+`test_trace_of_an_exchange_raises` and `test_pre_dispatch_trace_permits_the_exchange_of_another_thread` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

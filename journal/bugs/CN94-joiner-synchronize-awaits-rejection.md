@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_synchronize_of_a_joiner_does_not_wait_for_its_rejection` in `tests/test_python_restarts.py`.
+`test_synchronize_of_a_joiner_does_not_wait_for_its_rejection` in `tests/client/test_python_restarts.py`.

@@ -32,5 +32,5 @@ Such a job must call `synchronize` after each failure.
 
 ## Test
 
-`test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank` in `tests/test_python_restarts.py`, an expected failure.
+`test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank` in `tests/client/test_python_restarts.py`, an expected failure.
 `test_ranks_that_continue_stay_paired_after_repeated_timeouts` is the second job, which the prototype failed.

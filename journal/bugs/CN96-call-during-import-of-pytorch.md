@@ -22,4 +22,4 @@ Two attribute reads in each such check.
 
 ## Test
 
-`test_numpy_exchange_succeeds_while_another_thread_imports_torch` in `tests/test_python_torch_exchange_gradients.py`.
+`test_numpy_exchange_succeeds_while_another_thread_imports_torch` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_result_with_gradients_needs_no_quorum_of_etcd` in `tests/test_python_torch_exchange_gradients.py`.
+`test_result_with_gradients_needs_no_quorum_of_etcd` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -41,4 +41,4 @@ A multi-gradient hook whose tensors get their gradients in different nested pass
 
 ## Test
 
-`tests/test_python_torch_accumulator_hooks.py`. `test_distributed_data_parallel_may_contain_the_experts` and `test_hook_runs_once_under_compiled_autograd` have the expected failures.
+`tests/pytorch/test_python_torch_accumulator_hooks.py`. `test_distributed_data_parallel_may_contain_the_experts` and `test_hook_runs_once_under_compiled_autograd` have the expected failures.

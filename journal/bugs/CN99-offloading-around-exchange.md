@@ -25,4 +25,4 @@ The first call with gradients wraps `save_on_cpu.__enter__`. The leak remains wi
 
 ## Test
 
-The last two tests of `tests/test_python_torch_accumulator_hooks.py`.
+The last two tests of `tests/pytorch/test_python_torch_accumulator_hooks.py`.

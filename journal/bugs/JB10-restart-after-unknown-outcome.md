@@ -25,4 +25,4 @@ One failed step for a caller that continues without asking, or asks through anot
 
 ## Test
 
-`test_unresolved_outcome_of_a_committed_step_fails_the_next_step` in `tests/test_python_restarts.py`.
+`test_unresolved_outcome_of_a_committed_step_fails_the_next_step` in `tests/client/test_python_restarts.py`.

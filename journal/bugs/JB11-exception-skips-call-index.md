@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-The tests of a memory error and of an interrupt in `tests/test_python_call_errors.py`.
+The tests of a memory error and of an interrupt in `tests/client/test_python_call_errors.py`.

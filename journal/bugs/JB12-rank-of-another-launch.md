@@ -33,5 +33,5 @@ One failed step for a job that is spread over two launches on purpose.
 
 ## Test
 
-`test_rank_of_another_launch_joins_although_it_was_awaited` in `tests/test_python_restarts.py`.
-The expected failure `test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited` in `tests/test_python_restarts.py` shows what remains.
+`test_rank_of_another_launch_joins_although_it_was_awaited` in `tests/client/test_python_restarts.py`.
+The expected failure `test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited` in `tests/client/test_python_restarts.py` shows what remains.

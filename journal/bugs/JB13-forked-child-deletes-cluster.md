@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_forked_child_that_leaves_the_block_keeps_the_cluster_of_its_parent` in `tests/test_python_call_errors.py`.
+`test_forked_child_that_leaves_the_block_keeps_the_cluster_of_its_parent` in `tests/client/test_python_call_errors.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_paused_peer_is_lost_although_the_caller_has_synchronized` in `tests/test_python_restarts.py`.
+`test_paused_peer_is_lost_although_the_caller_has_synchronized` in `tests/client/test_python_restarts.py`.

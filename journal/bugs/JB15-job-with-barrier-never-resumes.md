@@ -30,4 +30,4 @@ The first call after a failure waits for all ranks. If that wait expires, it rai
 
 ## Test
 
-`test_job_with_a_barrier_resumes_after_a_rank_sees_a_failure_one_pass_late` in `tests/test_python_restarts.py`, and `SkippingSessionTest`.
+`test_job_with_a_barrier_resumes_after_a_rank_sees_a_failure_one_pass_late` in `tests/client/test_python_restarts.py`, and `SkippingSessionTest`.

@@ -23,5 +23,5 @@ None.
 
 ## Test
 
-`test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle` in `tests/test_python_dropped_handles.py`, and
+`test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle` in `tests/client/test_python_dropped_handles.py`, and
 `DiscardedDispatchTest`.

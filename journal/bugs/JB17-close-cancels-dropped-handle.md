@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_close_with_a_dropped_handle_fails_no_step` in `tests/test_python_dropped_handles.py`.
+`test_close_with_a_dropped_handle_fails_no_step` in `tests/client/test_python_dropped_handles.py`.

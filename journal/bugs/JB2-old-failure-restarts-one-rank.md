@@ -30,4 +30,4 @@ None.
 
 ## Test
 
-`RepeatedPassTest` in `src/client_protocol/client_session_test.cc`.
+`RepeatedPassTest` in `src/client/protocol/client_session_test.cc`.

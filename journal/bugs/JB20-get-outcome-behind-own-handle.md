@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_get_outcome_discards_the_earlier_handle_of_its_thread` in `tests/test_python_dropped_handles.py`.
+`test_get_outcome_discards_the_earlier_handle_of_its_thread` in `tests/client/test_python_dropped_handles.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_exit_waits_for_the_load_of_a_daemon_thread_in_connect` in `tests/test_python_interrupts.py`.
+`test_exit_waits_for_the_load_of_a_daemon_thread_in_connect` in `tests/client/test_python_interrupts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_exit_waits_for_the_expert_function_after_an_interrupted_close` in `tests/test_python_interrupts.py`.
+`test_exit_waits_for_the_expert_function_after_an_interrupted_close` in `tests/client/test_python_interrupts.py`.

@@ -23,4 +23,4 @@ Dropping such a step no longer waits for its outputs. Its inputs must stay uncha
 
 ## Test
 
-`test_step_without_a_copy_can_be_freed_in_the_expert_function` in `tests/test_python_interrupts.py`.
+`test_step_without_a_copy_can_be_freed_in_the_expert_function` in `tests/client/test_python_interrupts.py`.

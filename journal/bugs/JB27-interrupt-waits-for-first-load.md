@@ -22,4 +22,4 @@ Python waits for the first loads in a second native call. After an interrupt it 
 
 ## Test
 
-`test_interrupts_end_connect_and_then_the_exit_during_an_endless_load` in `tests/test_python_interrupts.py`.
+`test_interrupts_end_connect_and_then_the_exit_during_an_endless_load` in `tests/client/test_python_interrupts.py`.

@@ -29,4 +29,4 @@ None.
 
 ## Test
 
-`test_client_of_a_dead_machine_joins_the_job_of_its_restarted_peer` in `tests/test_python_restarts.py`.
+`test_client_of_a_dead_machine_joins_the_job_of_its_restarted_peer` in `tests/client/test_python_restarts.py`.

@@ -23,5 +23,5 @@ Resolving a call that nobody has takes 2 s longer while its job has a live clien
 
 ## Test
 
-`test_query_for_a_queued_step_fails_no_earlier_step` in `tests/test_python_tickets.py`, and
+`test_query_for_a_queued_step_fails_no_earlier_step` in `tests/client/test_python_tickets.py`, and
 `RootRoleTest.AbandonsAQueriedCallOfALiveClientOnlyAfterTwoRoundsOfAllRanks`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_result_can_be_repeated_after_an_interrupt_that_follows_the_acknowledgement` in `tests/test_python_interrupts.py`.
+`test_result_can_be_repeated_after_an_interrupt_that_follows_the_acknowledgement` in `tests/client/test_python_interrupts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_synchronize_raises_a_refusal_with_a_usable_result` in `tests/test_python_tickets.py`.
+`test_synchronize_raises_a_refusal_with_a_usable_result` in `tests/client/test_python_tickets.py`.

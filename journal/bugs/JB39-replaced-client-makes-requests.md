@@ -22,4 +22,4 @@ A rejected client's tickets must be resolved through another client.
 
 ## Test
 
-`test_replaced_client_can_make_no_request` in `tests/test_python_tickets.py`.
+`test_replaced_client_can_make_no_request` in `tests/client/test_python_tickets.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_arguments_of_the_wrong_type_raise_invalid_argument` in `tests/test_python_call_errors.py`. The failed allocation has no test.
+`test_arguments_of_the_wrong_type_raise_invalid_argument` in `tests/client/test_python_call_errors.py`. The failed allocation has no test.

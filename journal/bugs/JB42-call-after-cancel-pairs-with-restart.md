@@ -26,4 +26,4 @@ With peers, the step after an unresolved cancellation fails.
 
 ## Test
 
-`test_call_after_cancel_never_pairs_with_the_restarted_pass_of_the_peer` in `tests/test_python_restarts.py`.
+`test_call_after_cancel_never_pairs_with_the_restarted_pass_of_the_peer` in `tests/client/test_python_restarts.py`.

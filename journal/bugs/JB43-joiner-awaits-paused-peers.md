@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_joiner_replaces_a_job_whose_other_clients_are_paused` in `tests/test_python_restarts.py`.
+`test_joiner_replaces_a_job_whose_other_clients_are_paused` in `tests/client/test_python_restarts.py`.

@@ -28,5 +28,5 @@ With peers, a step fails if it is submitted between such a timeout and the end o
 
 ## Test
 
-`test_call_after_the_timeout_of_a_wait_fails_unless_that_is_resolved` in `tests/test_python_restarts.py`. The simulator's callers restart that
+`test_call_after_the_timeout_of_a_wait_fails_unless_that_is_resolved` in `tests/client/test_python_restarts.py`. The simulator's callers restart that
 way too.

@@ -24,4 +24,4 @@ With peers, one more step fails for a caller that goes on without asking.
 
 ## Test
 
-`test_outcome_unknown_does_not_count_as_seeing_the_failure` in `tests/test_python_restarts.py`.
+`test_outcome_unknown_does_not_count_as_seeing_the_failure` in `tests/client/test_python_restarts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_flag_without_a_truth_value_fails_the_step_of_the_peer` in `tests/test_python_restarts.py`.
+`test_flag_without_a_truth_value_fails_the_step_of_the_peer` in `tests/client/test_python_restarts.py`.

@@ -26,5 +26,5 @@ further trailing field, with 32 bytes for each replaced client.
 
 ## Test
 
-`test_ticket_of_a_dead_process_never_resolves_to_a_step_of_its_successor` in `tests/test_python_tickets.py`, and
+`test_ticket_of_a_dead_process_never_resolves_to_a_step_of_its_successor` in `tests/client/test_python_tickets.py`, and
 `RootRoleTest.AbandonsTheLaterCallsOfEachReplacedClientUntilTheOutcomesExpire`.

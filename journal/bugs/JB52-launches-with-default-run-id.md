@@ -27,4 +27,4 @@ One failed step for a job that is spread over two such launches on purpose, unle
 
 ## Test
 
-`test_rank_of_another_launch_joins_although_it_was_awaited` and `test_ranks_of_one_launch_fail_no_step` in `tests/test_python_restarts.py`.
+`test_rank_of_another_launch_joins_although_it_was_awaited` and `test_ranks_of_one_launch_fail_no_step` in `tests/client/test_python_restarts.py`.

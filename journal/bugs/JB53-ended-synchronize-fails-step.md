@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_synchronize_that_has_timed_out_fails_no_step_of_a_slow_peer` in `tests/test_python_dropped_handles.py`, and `DiscardedDispatchTest`.
+`test_synchronize_that_has_timed_out_fails_no_step_of_a_slow_peer` in `tests/client/test_python_dropped_handles.py`, and `DiscardedDispatchTest`.

@@ -22,4 +22,4 @@ One log entry for each two-call job, and a trailing field of the snapshot.
 
 ## Test
 
-`test_drain_knows_a_two_call_job_after_all_machines_have_restarted` in `tests/test_placement_commands.py`.
+`test_drain_knows_a_two_call_job_after_all_machines_have_restarted` in `tests/placement/test_placement_commands.py`.

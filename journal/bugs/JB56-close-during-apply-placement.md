@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_close_during_a_load_leaves_the_outcome_of_the_placement_unknown` in `tests/test_python_placement.py`.
+`test_close_during_a_load_leaves_the_outcome_of_the_placement_unknown` in `tests/placement/test_python_placement.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_rejection_with_a_lone_surrogate_fails_the_step_of_the_peer` and `test_rejection_with_an_invalid_option_fails_the_step_of_the_peer` in `tests/test_python_restarts.py`.
+`test_rejection_with_a_lone_surrogate_fails_the_step_of_the_peer` and `test_rejection_with_an_invalid_option_fails_the_step_of_the_peer` in `tests/client/test_python_restarts.py`.

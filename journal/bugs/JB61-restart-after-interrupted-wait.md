@@ -22,4 +22,4 @@ With peers, one failed step for a caller that goes on after such an interrupt wi
 
 ## Test
 
-`test_call_after_an_interrupted_wait_fails` and `test_call_after_the_timeout_of_a_query_for_a_finished_step_fails` in `tests/test_python_restarts.py`.
+`test_call_after_an_interrupted_wait_fails` and `test_call_after_the_timeout_of_a_query_for_a_finished_step_fails` in `tests/client/test_python_restarts.py`.

@@ -27,5 +27,5 @@ the Python package records it (JB66). No handler covers the first and last instr
 ## Test
 
 `test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails` and `test_early_outputs_do_not_resolve_a_later_timeout_of_a_query` in
-`tests/test_python_restarts.py`.
-The expected failure `test_interrupt_at_the_return_of_a_call_fails_the_next_step` in `tests/test_python_restarts.py` shows what remains.
+`tests/client/test_python_restarts.py`.
+The expected failure `test_interrupt_at_the_return_of_a_call_fails_the_next_step` in `tests/client/test_python_restarts.py` shows what remains.

@@ -24,4 +24,4 @@ They clone them inside it, before the step that follows a backward pass, so that
 
 ## Test
 
-`test_failure_to_clone_the_inputs_fails_the_step_of_the_peer` in `tests/test_python_torch_exchange_gradients.py`.
+`test_failure_to_clone_the_inputs_fails_the_step_of_the_peer` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

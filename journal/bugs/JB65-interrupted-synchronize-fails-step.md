@@ -33,4 +33,4 @@ A `Combine` with a timeout of 0 now stands for a poll, and an inquiry has one mo
 ## Test
 
 `test_interrupted_synchronize_fails_no_step_of_a_slow_peer`, `test_repeated_polls_fail_no_step_of_a_slow_peer` and `test_polls_fail_the_step_of_a_paused_peer`
-in `tests/test_python_dropped_handles.py`, and `RootRoleTest.FailsAPolledCallOnlyIfAClientIsPaused`.
+in `tests/client/test_python_dropped_handles.py`, and `RootRoleTest.FailsAPolledCallOnlyIfAClientIsPaused`.

@@ -31,5 +31,5 @@ With peers, one failed step after such an exception, unless the caller gets the 
 ## Test
 
 `test_interrupt_in_the_conversion_of_a_result_fails_the_next_step_unless_resolved` and `test_interrupt_after_the_native_call_fails_the_next_step` in
-`tests/test_python_restarts.py`, and `test_interrupt_that_drops_a_handle_fails_the_next_step` in `tests/test_python_dropped_handles.py`.
+`tests/client/test_python_restarts.py`, and `test_interrupt_that_drops_a_handle_fails_the_next_step` in `tests/client/test_python_dropped_handles.py`.
 Each runs with `KeyboardInterrupt` and `MemoryError`.

@@ -23,4 +23,4 @@ The C++ API has one more method, `PendingStep::IsCommitted`.
 
 ## Test
 
-`test_expired_outcome_of_a_barrier_step_fails_no_further_call` in `tests/test_python_torch_exchange_gradients.py`.
+`test_expired_outcome_of_a_barrier_step_fails_no_further_call` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`test_lost_step_is_not_raised_after_the_job_has_resumed_from_a_failure` in `tests/test_python_restarts.py`.
+`test_lost_step_is_not_raised_after_the_job_has_resumed_from_a_failure` in `tests/client/test_python_restarts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_comparison_of_gradients_calls_no_hook_of_a_parameter` in `tests/test_python_torch_exchange_gradients.py`.
+`test_comparison_of_gradients_calls_no_hook_of_a_parameter` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_call_without_an_index_has_a_ticket_that_its_client_resolves` in `tests/test_python_tickets.py`.
+`test_call_without_an_index_has_a_ticket_that_its_client_resolves` in `tests/client/test_python_tickets.py`.

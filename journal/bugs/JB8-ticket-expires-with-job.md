@@ -23,4 +23,4 @@ and without a step. A wait of the call's own client raises `RankLost`.
 
 ## Test
 
-`test_call_that_its_ended_job_never_decided_has_failed` in `tests/test_python_tickets.py`; the retention in `RootRoleTest`.
+`test_call_that_its_ended_job_never_decided_has_failed` in `tests/client/test_python_tickets.py`; the retention in `RootRoleTest`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_synchronize_names_the_dead_machine_that_prevents_resuming` in `tests/test_python_restarts.py`.
+`test_synchronize_names_the_dead_machine_that_prevents_resuming` in `tests/client/test_python_restarts.py`.

@@ -27,4 +27,4 @@ None.
 
 ## Test
 
-`test_timeout_names_a_distant_late_rank` in `tests/test_timeout_diagnosis.py`, an expected failure.
+`test_timeout_names_a_distant_late_rank` in `tests/client/test_timeout_diagnosis.py`, an expected failure.

@@ -19,4 +19,4 @@ None was tried. It needs a loss that is limited to a range of calls, which chang
 
 ## Test
 
-`test_late_rank_misses_only_the_steps_whose_barriers_it_has_missed` in `tests/test_simulate.py`, an expected failure.
+`test_late_rank_misses_only_the_steps_whose_barriers_it_has_missed` in `tests/tools/test_simulate.py`, an expected failure.

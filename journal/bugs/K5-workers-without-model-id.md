@@ -33,6 +33,6 @@ A rolling upgrade needs `model_id`, which the manual says.
 
 ## Test
 
-`test_workers_without_model_id_give_the_sum_of_their_functions` in `tests/test_python_model_identity.py`; `test_owner_change_fails_one_step_of_each_affected_job`
-and `test_workers_with_different_model_ids_never_serve_one_step` in `tests/test_python_workers.py`.
-The expected failure `test_rolling_upgrade_without_model_id_commits_no_step_of_two_models` in `tests/test_python_model_identity.py` shows this limit.
+`test_workers_without_model_id_give_the_sum_of_their_functions` in `tests/client/test_python_model_identity.py`; `test_owner_change_fails_one_step_of_each_affected_job`
+and `test_workers_with_different_model_ids_never_serve_one_step` in `tests/client/test_python_workers.py`.
+The expected failure `test_rolling_upgrade_without_model_id_commits_no_step_of_two_models` in `tests/client/test_python_model_identity.py` shows this limit.

@@ -30,5 +30,5 @@ A program must call `synchronize` before it acts on early outputs irrevocably.
 
 ## Test
 
-`test_early_outputs_of_an_evicted_rank_have_one_model_and_never_commit` in `tests/test_python_model_identity.py`.
-The expected failure `test_evicted_rank_gets_no_early_outputs_of_a_replaced_model` in `tests/test_python_model_identity.py` shows this limit.
+`test_early_outputs_of_an_evicted_rank_have_one_model_and_never_commit` in `tests/client/test_python_model_identity.py`.
+The expected failure `test_evicted_rank_gets_no_early_outputs_of_a_replaced_model` in `tests/client/test_python_model_identity.py` shows this limit.

@@ -47,5 +47,5 @@ The slow link's remaining capacity is mostly unused, and at 25% or less on a tor
 
 ## Test
 
-`test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine` in `tests/test_plan.py`, and
-`test_slow_link_of_a_hot_machine_stays_drained_in_short_steps` and `test_short_step_that_was_routed_before_a_slowdown_is_detoured` in `tests/test_simulate.py`.
+`test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine` in `tests/tools/test_plan.py`, and
+`test_slow_link_of_a_hot_machine_stays_drained_in_short_steps` and `test_short_step_that_was_routed_before_a_slowdown_is_detoured` in `tests/tools/test_simulate.py`.

@@ -77,6 +77,6 @@ Requests and waves each have one more field.
 
 ## Test
 
-`test_random_scenario_is_within_the_limit_with_late_prices` in `tests/test_plan.py`. Its seed 3011, seed 103 of `test_random_scenario_is_within_the_limit`,
-and `test_short_step_keeps_the_load_promise_during_a_slowdown` in `tests/test_simulate.py` are expected failures.
-`test_step_with_late_prices_and_a_low_mean_link_load_is_not_held` in `tests/test_plan.py` fails with attempt 4.
+`test_random_scenario_is_within_the_limit_with_late_prices` in `tests/tools/test_plan.py`. Its seed 3011, seed 103 of `test_random_scenario_is_within_the_limit`,
+and `test_short_step_keeps_the_load_promise_during_a_slowdown` in `tests/tools/test_simulate.py` are expected failures.
+`test_step_with_late_prices_and_a_low_mean_link_load_is_not_held` in `tests/tools/test_plan.py` fails with attempt 4.

@@ -25,5 +25,5 @@ that says so.
 
 ## Test
 
-`test_invalid_counts_file_names_the_cause` in `tests/test_place.py`; `CountsFileTest.LoadsJsonAndTextAsUsersSaveThem` has the files that must still
+`test_invalid_counts_file_names_the_cause` in `tests/placement/test_place.py`; `CountsFileTest.LoadsJsonAndTextAsUsersSaveThem` has the files that must still
 load.

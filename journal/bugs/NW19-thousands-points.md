@@ -23,4 +23,4 @@ Such a table of real decimals must be saved as JSON or `.npy`.
 
 ## Test
 
-`test_invalid_counts_file_names_the_cause` in `tests/test_place.py`.
+`test_invalid_counts_file_names_the_cause` in `tests/placement/test_place.py`.

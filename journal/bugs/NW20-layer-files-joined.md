@@ -23,4 +23,4 @@ Parts of one layer that are named `0.npy`, `1.npy` must be renamed.
 
 ## Test
 
-`test_files_that_are_named_after_layers_stay_apart` and `test_joining_files_into_one_layer_is_reported` in `tests/test_import.py`.
+`test_files_that_are_named_after_layers_stay_apart` and `test_joining_files_into_one_layer_is_reported` in `tests/tools/test_import.py`.

@@ -14,7 +14,7 @@ cpp-httplib copies a response for each range. It also stores any number of heade
 
 ## Fix
 
-The dashboard reads each request itself, up to 64 KiB, and passes only its first line, `Host` and `Authorization` to the library (`src/monitor/http_server.cc`).
+The dashboard reads each request itself, up to 64 KiB, and passes only its first line, `Host` and `Authorization` to the library (`src/operations/monitor/http_server.cc`).
 Clearing the parsed ranges in the access check would have left the other two costs.
 
 ## Cost

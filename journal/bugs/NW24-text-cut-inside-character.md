@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_client_text.py` and `TextTest`.
+`tests/client/test_client_text.py` and `TextTest`.

@@ -25,4 +25,4 @@ Those steps have fewer metrics.
 
 ## Test
 
-`tests/test_bench_metrics.py`.
+`tests/tools/test_bench_metrics.py`.

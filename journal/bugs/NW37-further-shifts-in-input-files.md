@@ -23,7 +23,7 @@ A sheet with empty rows above its counts must be trimmed.
 
 ## Test
 
-`test_archives_that_are_named_after_layers_stay_apart` in `tests/test_import.py`, and `test_invalid_counts_file_names_the_cause` in
-`tests/test_place.py`.
+`test_archives_that_are_named_after_layers_stay_apart` in `tests/tools/test_import.py`, and `test_invalid_counts_file_names_the_cause` in
+`tests/placement/test_place.py`.
 
-`test_pandas_header_above_a_single_column_adds_no_expert` in `tests/test_place.py` is an expected failure.
+`test_pandas_header_above_a_single_column_adds_no_expert` in `tests/placement/test_place.py` is an expected failure.

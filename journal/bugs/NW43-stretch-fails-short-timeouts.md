@@ -28,7 +28,7 @@ The planner misses the load limit in 9 of 171 steps in place of 7, at 6 ms a hop
 
 ## Test
 
-`test_stretch_does_not_multiply_a_step_with_long_round_trips` in `tests/test_plan.py`.
+`test_stretch_does_not_multiply_a_step_with_long_round_trips` in `tests/tools/test_plan.py`.
 
-`test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout` in `tests/test_simulate.py` is an expected failure. Its steps take 0.46-0.54 s of virtual time.
+`test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout` in `tests/tools/test_simulate.py` is an expected failure. Its steps take 0.46-0.54 s of virtual time.
 It passes with version 0.3.0, which needs 0.25-0.38 s.

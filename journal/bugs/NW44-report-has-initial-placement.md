@@ -23,4 +23,4 @@ After a change of the placement, the sample is planned twice, outside the timed 
 
 ## Test
 
-`test_report_has_the_state_of_a_running_cluster` and `test_report_identifies_the_values_of_its_counts` in `tests/test_bench.py`.
+`test_report_has_the_state_of_a_running_cluster` and `test_report_identifies_the_values_of_its_counts` in `tests/tools/test_bench.py`.

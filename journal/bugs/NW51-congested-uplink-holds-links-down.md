@@ -39,5 +39,5 @@ more than 4.5 KB/s is never held down as stalled.
 
 `AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. For the probe interval, `FaultScenarioTest.ProbesHeldDownLinkBetweenHostsEveryTwoSeconds`.
 
-`test_congested_uplink_causes_no_epoch` in `tests/test_real_links.py` is an expected failure: its one step caused 9 and 11 epochs in two runs. It caused none with a fast uplink,
+`test_congested_uplink_causes_no_epoch` in `tests/network/test_real_links.py` is an expected failure: its one step caused 9 and 11 epochs in two runs. It caused none with a fast uplink,
 with `--link-rate unlimited`, or with `0.25Mbit`, which is about a link's share of the uplink.

@@ -26,4 +26,4 @@ A single column for 9, 17, ... experts whose first has no load needs `--experts`
 
 ## Test
 
-Two cases of the test of invalid counts in `tests/test_place.py`, and `test_flag_confirms_counts_that_resemble_a_header`.
+Two cases of the test of invalid counts in `tests/placement/test_place.py`, and `test_flag_confirms_counts_that_resemble_a_header`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`FaultScenarioTest.UsesWorkerThatHasResumedDuringItsMachinesPause` and `tests/test_resumed_workers.py`.
+`FaultScenarioTest.UsesWorkerThatHasResumedDuringItsMachinesPause` and `tests/client/test_resumed_workers.py`.

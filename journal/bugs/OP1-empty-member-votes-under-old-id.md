@@ -31,5 +31,5 @@ A member without data waits for both others. At creation, the third joins about 
 
 ## Test
 
-`tests/test_etcd_identity.py`.
-The expected failure `test_two_new_members_reuse_no_step_number_while_the_survivor_is_down` in `tests/test_etcd_identity.py` shows what remains.
+`tests/etcd/test_etcd_identity.py`.
+The expected failure `test_two_new_members_reuse_no_step_number_while_the_survivor_is_down` in `tests/etcd/test_etcd_identity.py` shows what remains.

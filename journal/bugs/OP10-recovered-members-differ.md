@@ -22,4 +22,4 @@ A few more writes. Members that already differ need another `recover` on the sam
 
 ## Test
 
-`test_new_members_get_the_last_transaction_of_the_survivor` in `tests/test_etcd_recovery.py`.
+`test_new_members_get_the_last_transaction_of_the_survivor` in `tests/etcd/test_etcd_recovery.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_empty_number_does_not_lower_the_retention` in `tests/test_flag_values.py`.
+`test_empty_number_does_not_lower_the_retention` in `tests/tools/test_flag_values.py`.

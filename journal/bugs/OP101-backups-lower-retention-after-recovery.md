@@ -22,4 +22,4 @@ If the recovered member had missed the lowering of such a setting, the hosts nee
 
 ## Test
 
-`test_directories_from_backups_do_not_lower_the_retention` in `tests/test_etcd_recovery.py`.
+`test_directories_from_backups_do_not_lower_the_retention` in `tests/etcd/test_etcd_recovery.py`.

@@ -27,4 +27,4 @@ Closing each link whose key is no longer accepted was not built: it would close 
 
 ## Test
 
-`test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late` in `tests/test_missed_rotations.py`.
+`test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late` in `tests/operations/test_missed_rotations.py`.

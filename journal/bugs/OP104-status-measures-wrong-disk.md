@@ -22,4 +22,4 @@ A few `stat` calls for each local machine.
 
 ## Test
 
-`test_status_measures_the_disk_of_the_machines` in `tests/test_node_resources.py`.
+`test_status_measures_the_disk_of_the_machines` in `tests/network/test_node_resources.py`.

@@ -34,5 +34,5 @@ None.
 
 ## Test
 
-`test_recovered_member_spares_the_commits_of_old_members` in `tests/test_etcd_recovery.py`.
-The expected failure `test_outcome_survives_if_old_members_stop_before_the_recovered_one_starts` in `tests/test_etcd_recovery.py` shows what remains.
+`test_recovered_member_spares_the_commits_of_old_members` in `tests/etcd/test_etcd_recovery.py`.
+The expected failure `test_outcome_survives_if_old_members_stop_before_the_recovered_one_starts` in `tests/etcd/test_etcd_recovery.py` shows what remains.

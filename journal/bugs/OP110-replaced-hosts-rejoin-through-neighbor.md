@@ -22,4 +22,4 @@ Up to 31 bytes in each link state, and one comparison for each host in an epoch'
 
 ## Test
 
-`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/test_replaced_hosts.py`, and three tests of `LinkStateDatabaseTest`.
+`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/operations/test_replaced_hosts.py`, and three tests of `LinkStateDatabaseTest`.

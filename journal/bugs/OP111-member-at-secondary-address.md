@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_secondary_addresses.py`.
+`tests/network/test_secondary_addresses.py`.

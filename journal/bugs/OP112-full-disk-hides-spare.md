@@ -26,4 +26,4 @@ Until then, each node of that host reads the records twice a second.
 
 ## Test
 
-`test_spare_joins_neighbors_with_full_disks` in `tests/test_replaced_hosts.py`, and `test_host_with_a_full_disk_follows_the_name_of_the_etcd_host` in `tests/test_dns_names.py`.
+`test_spare_joins_neighbors_with_full_disks` in `tests/operations/test_replaced_hosts.py`, and `test_host_with_a_full_disk_follows_the_name_of_the_etcd_host` in `tests/network/test_dns_names.py`.

@@ -22,4 +22,4 @@ One range read in each epoch's transaction. It takes one failed transaction to l
 
 ## Test
 
-`test_other_hosts_serve_while_one_has_a_fenced_address` in `tests/test_dns_names.py`, and `LinkStateDatabaseTest.OmitsFencedMachineUntilItsGenerationRises`.
+`test_other_hosts_serve_while_one_has_a_fenced_address` in `tests/network/test_dns_names.py`, and `LinkStateDatabaseTest.OmitsFencedMachineUntilItsGenerationRises`.

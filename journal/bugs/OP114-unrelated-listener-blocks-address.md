@@ -28,5 +28,5 @@ Up to 2 s for each silent listener. A predecessor that has missed a rotation no 
 
 ## Test
 
-`test_host_regains_its_address_beside_an_unrelated_listener` and `test_etcd_host_regains_its_address_beside_another_cluster` in `tests/test_dns_names.py`, and `test_spare_is_refused_while_a_paused_node_or_a_member_remains` in `tests/test_spares.py`.
-The expected failure `test_host_regains_its_address_beside_a_cluster_with_the_same_credentials` in `tests/test_dns_names.py` shows what remains.
+`test_host_regains_its_address_beside_an_unrelated_listener` and `test_etcd_host_regains_its_address_beside_another_cluster` in `tests/network/test_dns_names.py`, and `test_spare_is_refused_while_a_paused_node_or_a_member_remains` in `tests/operations/test_spares.py`.
+The expected failure `test_host_regains_its_address_beside_a_cluster_with_the_same_credentials` in `tests/network/test_dns_names.py` shows what remains.

@@ -22,4 +22,4 @@ A source address that comes into use later needs a new certificate (OP116).
 
 ## Test
 
-The case `many_addresses` in `tests/test_secondary_addresses.py`.
+The case `many_addresses` in `tests/network/test_secondary_addresses.py`.

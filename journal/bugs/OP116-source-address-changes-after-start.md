@@ -26,4 +26,4 @@ One UDP socket for each host in each second, on the hosts of etcd. It sends no p
 
 ## Test
 
-The cases `source_change` and `running_source_change` in `tests/test_secondary_addresses.py`.
+The cases `source_change` and `running_source_change` in `tests/network/test_secondary_addresses.py`.

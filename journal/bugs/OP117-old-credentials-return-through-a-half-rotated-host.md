@@ -30,4 +30,4 @@ Version 0.3.0 recorded a stage late, so a rotation that it began must be finishe
 
 ## Test
 
-`tests/test_missed_rotations.py`.
+`tests/operations/test_missed_rotations.py`.

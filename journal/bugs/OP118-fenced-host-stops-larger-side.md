@@ -26,4 +26,4 @@ A link state has one more field. Each new fence makes each machine flood its sta
 
 ## Test
 
-`test_larger_side_serves_when_only_a_fenced_host_links_it_to_the_root` in `tests/test_dns_names.py`, and `LinkStateDatabaseTest.PublishesReceivedFenceAfterItsSourceRestarts`.
+`test_larger_side_serves_when_only_a_fenced_host_links_it_to_the_root` in `tests/network/test_dns_names.py`, and `LinkStateDatabaseTest.PublishesReceivedFenceAfterItsSourceRestarts`.

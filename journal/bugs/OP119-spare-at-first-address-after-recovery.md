@@ -26,4 +26,4 @@ One read of etcd for each new directory.
 
 ## Test
 
-`test_spare_joins_after_a_recovery_that_loses_a_replacement` in `tests/test_replaced_hosts.py`.
+`test_spare_joins_after_a_recovery_that_loses_a_replacement` in `tests/operations/test_replaced_hosts.py`.

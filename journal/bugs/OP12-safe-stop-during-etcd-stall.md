@@ -22,4 +22,4 @@ A plain `down` also warns on the last host of a cluster that is being stopped.
 
 ## Test
 
-`test_stalled_member_does_not_make_the_last_one_safe_to_stop` and `test_stopped_host_is_not_safe_to_remove` in `tests/test_stop_checks.py`.
+`test_stalled_member_does_not_make_the_last_one_safe_to_stop` and `test_stopped_host_is_not_safe_to_remove` in `tests/operations/test_stop_checks.py`.

@@ -22,4 +22,4 @@ One more read of etcd.
 
 ## Test
 
-`test_two_live_hosts_can_abandon_a_rotation` in `tests/test_missed_rotations.py`.
+`test_two_live_hosts_can_abandon_a_rotation` in `tests/operations/test_missed_rotations.py`.

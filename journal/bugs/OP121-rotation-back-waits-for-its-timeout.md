@@ -22,4 +22,4 @@ Three more reads of etcd for each host.
 
 ## Test
 
-`test_first_rotation_can_be_abandoned_before_the_etcd_host_has_begun` in `tests/test_missed_rotations.py`.
+`test_first_rotation_can_be_abandoned_before_the_etcd_host_has_begun` in `tests/operations/test_missed_rotations.py`.

@@ -27,4 +27,4 @@ One write for each such host.
 
 ## Test
 
-`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/test_replaced_hosts.py`. Its case with a replaced spare is an expected failure.
+`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/operations/test_replaced_hosts.py`. Its case with a replaced spare is an expected failure.

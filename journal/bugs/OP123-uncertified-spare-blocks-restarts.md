@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-The two tests with the fixture `keyless_hosts` in `tests/test_replaced_hosts.py`.
+The two tests with the fixture `keyless_hosts` in `tests/operations/test_replaced_hosts.py`.

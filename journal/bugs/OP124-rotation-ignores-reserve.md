@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`test_rotation_releases_the_reserves_on_a_full_disk` in `tests/test_node_resources.py`.
+`test_rotation_releases_the_reserves_on_a_full_disk` in `tests/network/test_node_resources.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_recovery_names_the_missing_space_and_uses_the_reserve` in `tests/test_node_resources.py`.
+`test_recovery_names_the_missing_space_and_uses_the_reserve` in `tests/network/test_node_resources.py`.

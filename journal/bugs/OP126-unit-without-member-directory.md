@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_supervised_member_without_its_directory_names_the_remedy` in `tests/test_node_resources.py`.
+`test_supervised_member_without_its_directory_names_the_remedy` in `tests/network/test_node_resources.py`.

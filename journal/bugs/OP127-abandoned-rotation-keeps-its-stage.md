@@ -22,4 +22,4 @@ One more read of etcd for each stage of a late host.
 
 ## Test
 
-`test_resumed_rotation_waits_for_an_etcd_host_that_has_abandoned_it` in `tests/test_missed_rotations.py`.
+`test_resumed_rotation_waits_for_an_etcd_host_that_has_abandoned_it` in `tests/operations/test_missed_rotations.py`.

@@ -18,4 +18,4 @@ None was attempted. `rotate` to the current credentials on all hosts clears the 
 
 ## Test
 
-`test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced` in `tests/test_replaced_hosts.py`, an expected failure.
+`test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced` in `tests/operations/test_replaced_hosts.py`, an expected failure.

@@ -26,4 +26,4 @@ A killed process that cannot exit, as on a stalled disk, delays `up` by 10 s, an
 
 ## Test
 
-`test_up_restarts_processes_that_are_still_exiting` in `tests/test_cluster_lifecycle.py`. It is skipped if `up` fails after more than 10 s, as it can on an overloaded CPU.
+`test_up_restarts_processes_that_are_still_exiting` in `tests/operations/test_cluster_lifecycle.py`. It is skipped if `up` fails after more than 10 s, as it can on an overloaded CPU.

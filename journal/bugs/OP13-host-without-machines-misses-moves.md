@@ -22,4 +22,4 @@ One more process on such a host.
 
 ## Test
 
-`test_host_without_machines_learns_of_a_move` in `tests/test_spares.py`.
+`test_host_without_machines_learns_of_a_move` in `tests/operations/test_spares.py`.

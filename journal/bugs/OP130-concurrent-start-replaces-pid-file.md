@@ -18,4 +18,4 @@ None was tried.
 
 ## Test
 
-`test_down_stops_processes_that_started_concurrently_with_up` in `tests/test_cluster_lifecycle.py`, an expected failure.
+`test_down_stops_processes_that_started_concurrently_with_up` in `tests/operations/test_cluster_lifecycle.py`, an expected failure.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_host_that_connects_the_others_is_not_safe_to_stop` in `tests/test_stop_checks.py`.
+`test_host_that_connects_the_others_is_not_safe_to_stop` in `tests/operations/test_stop_checks.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_ranks_of_a_two_call_job_host_its_experts` and `test_last_host_of_experts_is_not_safe_to_stop_before_workers_connect` in `tests/test_stop_checks.py`.
+`test_ranks_of_a_two_call_job_host_its_experts` and `test_last_host_of_experts_is_not_safe_to_stop_before_workers_connect` in `tests/operations/test_stop_checks.py`.

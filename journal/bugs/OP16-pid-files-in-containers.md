@@ -22,4 +22,4 @@ One descriptor a process.
 
 ## Test
 
-`test_down_does_not_take_running_processes_for_stopped_ones` in `tests/test_containers.py`.
+`test_down_does_not_take_running_processes_for_stopped_ones` in `tests/operations/test_containers.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_rotation_restarts_members_in_containers` in `tests/test_containers.py`.
+`test_rotation_restarts_members_in_containers` in `tests/operations/test_containers.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_remove_spares_a_directory_of_other_files` and `test_cluster_with_a_damaged_file_can_be_removed` in `tests/test_state_directory.py`.
+`test_remove_spares_a_directory_of_other_files` and `test_cluster_with_a_damaged_file_can_be_removed` in `tests/operations/test_state_directory.py`.

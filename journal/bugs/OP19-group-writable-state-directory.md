@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_up_withdraws_the_write_access_of_the_group` in `tests/test_state_directory.py`.
+`test_up_withdraws_the_write_access_of_the_group` in `tests/operations/test_state_directory.py`.

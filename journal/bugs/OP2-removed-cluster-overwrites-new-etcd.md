@@ -22,4 +22,4 @@ A new field in `deployment.json`. Clusters that already exist keep their ids.
 
 ## Test
 
-`test_host_of_a_removed_cluster_stays_out_of_an_identical_one` in `tests/test_etcd_identity.py`.
+`test_host_of_a_removed_cluster_stays_out_of_an_identical_one` in `tests/etcd/test_etcd_identity.py`.

@@ -22,4 +22,4 @@ Root must run these two commands as the owner.
 
 ## Test
 
-`test_root_creates_nothing_in_the_cluster_of_another_user` in `tests/test_state_directory.py`.
+`test_root_creates_nothing_in_the_cluster_of_another_user` in `tests/operations/test_state_directory.py`.

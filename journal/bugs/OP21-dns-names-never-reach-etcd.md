@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_names_that_are_added_at_a_restart_survive_new_addresses` in `tests/test_dns_names.py`.
+`test_names_that_are_added_at_a_restart_survive_new_addresses` in `tests/network/test_dns_names.py`.

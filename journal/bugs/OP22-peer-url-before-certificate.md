@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_running_member_presents_the_name_of_its_peer_url` in `tests/test_dns_names.py`.
+`test_running_member_presents_the_name_of_its_peer_url` in `tests/network/test_dns_names.py`.

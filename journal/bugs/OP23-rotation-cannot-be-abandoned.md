@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_missed_rotations.py`.
+`tests/operations/test_missed_rotations.py`.

@@ -22,4 +22,4 @@ A refusal takes 2 to 10 s.
 
 ## Test
 
-`test_safe_stop_waits_until_the_copies_are_counted` in `tests/test_stop_checks.py`.
+`test_safe_stop_waits_until_the_copies_are_counted` in `tests/operations/test_stop_checks.py`.

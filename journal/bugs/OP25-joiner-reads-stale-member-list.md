@@ -22,4 +22,4 @@ Two more requests at a join.
 
 ## Test
 
-`test_joiner_starts_only_when_each_peer_lists_its_new_id` in `tests/test_etcd_join.py`.
+`test_joiner_starts_only_when_each_peer_lists_its_new_id` in `tests/etcd/test_etcd_join.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_member_keeps_data_that_it_cannot_list` in `tests/test_state_directory.py`.
+`test_member_keeps_data_that_it_cannot_list` in `tests/operations/test_state_directory.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_killed_recovery_can_be_repeated` in `tests/test_etcd_recovery.py`.
+`test_killed_recovery_can_be_repeated` in `tests/etcd/test_etcd_recovery.py`.

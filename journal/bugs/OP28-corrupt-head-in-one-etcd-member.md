@@ -22,5 +22,5 @@ etcd's database has no checksums, and each member evaluates a comparison on its 
 
 ## Test
 
-`test_steps_survive_a_leader_with_a_corrupt_head` in `tests/test_etcd_corruption.py`, and `ValueChecksumTest`.
-The expected failure `test_steps_survive_a_leader_with_a_corrupt_key` in `tests/test_etcd_corruption.py` shows what remains.
+`test_steps_survive_a_leader_with_a_corrupt_head` in `tests/etcd/test_etcd_corruption.py`, and `ValueChecksumTest`.
+The expected failure `test_steps_survive_a_leader_with_a_corrupt_key` in `tests/etcd/test_etcd_corruption.py` shows what remains.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_refused_start_keeps_the_settings` and `test_preparation_recreates_the_directory_of_a_member` in `tests/test_spares.py`.
+`test_refused_start_keeps_the_settings` and `test_preparation_recreates_the_directory_of_a_member` in `tests/operations/test_spares.py`.

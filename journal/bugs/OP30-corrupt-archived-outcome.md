@@ -22,4 +22,4 @@ See OP28.
 
 ## Test
 
-`test_old_outcome_comes_from_a_member_with_an_intact_archive` in `tests/test_etcd_corruption.py`.
+`test_old_outcome_comes_from_a_member_with_an_intact_archive` in `tests/etcd/test_etcd_corruption.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_host_file_keeps_the_line_of_a_host_whose_only_member_has_moved` in `tests/test_etcd_moves.py`.
+`test_host_file_keeps_the_line_of_a_host_whose_only_member_has_moved` in `tests/etcd/test_etcd_moves.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_drained_host_is_safe_to_stop_although_its_rack_has_no_copies` in `tests/test_stop_checks.py`.
+`test_drained_host_is_safe_to_stop_although_its_rack_has_no_copies` in `tests/operations/test_stop_checks.py`.

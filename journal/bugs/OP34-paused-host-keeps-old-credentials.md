@@ -22,4 +22,4 @@ A rotation with an absent host takes 6 s longer.
 
 ## Test
 
-`test_host_that_resumes_after_a_rotation_stays_out` in `tests/test_missed_rotations.py`.
+`test_host_that_resumes_after_a_rotation_stays_out` in `tests/operations/test_missed_rotations.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_flag_values.py`, and `HostFileTest`.
+`tests/tools/test_flag_values.py`, and `HostFileTest`.

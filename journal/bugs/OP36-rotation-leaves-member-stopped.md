@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_repeated_rotation_starts_the_member_that_it_had_stopped` in `tests/test_missed_rotations.py`.
+`test_repeated_rotation_starts_the_member_that_it_had_stopped` in `tests/operations/test_missed_rotations.py`.

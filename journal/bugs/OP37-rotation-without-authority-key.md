@@ -22,4 +22,4 @@ Without the key, the addresses of the members cannot all change at once.
 
 ## Test
 
-`test_rotation_to_credentials_without_the_key_of_the_authority_finishes` in `tests/test_dns_names.py`.
+`test_rotation_to_credentials_without_the_key_of_the_authority_finishes` in `tests/network/test_dns_names.py`.

@@ -22,4 +22,4 @@ One more socket a wired node.
 
 ## Test
 
-`test_spare_is_refused_while_its_wired_predecessor_runs` in `tests/test_spares.py`.
+`test_spare_is_refused_while_its_wired_predecessor_runs` in `tests/operations/test_spares.py`.

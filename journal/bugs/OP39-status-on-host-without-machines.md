@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_status_of_a_host_without_machines_is_that_of_etcd` in `tests/test_spares.py`.
+`test_status_of_a_host_without_machines_is_that_of_etcd` in `tests/operations/test_spares.py`.

@@ -22,4 +22,4 @@ Without a quorum, the failure of a member with data is reported only at the time
 
 ## Test
 
-`test_host_whose_member_has_moved_returns_at_a_restart_of_all_hosts` in `tests/test_etcd_moves.py`.
+`test_host_whose_member_has_moved_returns_at_a_restart_of_all_hosts` in `tests/etcd/test_etcd_moves.py`.

@@ -25,4 +25,4 @@ The first epoch of a new cluster of several hosts takes 0.2 s longer.
 
 ## Test
 
-`test_first_command_without_a_quorum_does_not_restore_the_first_retention` in `tests/test_spares.py`.
+`test_first_command_without_a_quorum_does_not_restore_the_first_retention` in `tests/operations/test_spares.py`.

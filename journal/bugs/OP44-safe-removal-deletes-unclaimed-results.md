@@ -24,4 +24,4 @@ Start the host's crashed nodes before such a removal.
 
 ## Test
 
-`test_host_with_a_dead_machine_is_not_safe_to_remove` in `tests/test_stop_checks.py`.
+`test_host_with_a_dead_machine_is_not_safe_to_remove` in `tests/operations/test_stop_checks.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_replaced_host_stays_out_although_its_name_has_a_new_address` in `tests/test_dns_names.py`.
+`test_replaced_host_stays_out_although_its_name_has_a_new_address` in `tests/network/test_dns_names.py`.

@@ -23,4 +23,4 @@ None. OP61 detects the other flipped bits in these records.
 
 ## Test
 
-`test_corrupt_record_of_its_address_does_not_replace_a_host` in `tests/test_spares.py`.
+`test_corrupt_record_of_its_address_does_not_replace_a_host` in `tests/operations/test_spares.py`.

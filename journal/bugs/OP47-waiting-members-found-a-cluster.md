@@ -23,4 +23,4 @@ If that cluster was obsolete, the waiting hosts must be restarted after its remo
 
 ## Test
 
-`test_new_members_that_have_seen_the_survivor_found_no_cluster_when_it_stops` in `tests/test_etcd_identity.py`.
+`test_new_members_that_have_seen_the_survivor_found_no_cluster_when_it_stops` in `tests/etcd/test_etcd_identity.py`.

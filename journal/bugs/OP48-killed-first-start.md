@@ -25,4 +25,4 @@ A member's second start reads 64 MB of its log.
 
 ## Test
 
-`test_cluster_is_founded_after_a_crash_at_the_creation_of_a_log` and `test_used_log_is_kept_at_the_second_start` in `tests/test_etcd_identity.py`.
+`test_cluster_is_founded_after_a_crash_at_the_creation_of_a_log` and `test_used_log_is_kept_at_the_second_start` in `tests/etcd/test_etcd_identity.py`.

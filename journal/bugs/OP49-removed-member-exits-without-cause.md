@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_removed_member_is_reported_with_its_remedy` and `test_exit_of_a_member_is_not_explained_by_an_earlier_message` in `tests/test_etcd_recovery.py`.
+`test_removed_member_is_reported_with_its_remedy` and `test_exit_of_a_member_is_not_explained_by_an_earlier_message` in `tests/etcd/test_etcd_recovery.py`.

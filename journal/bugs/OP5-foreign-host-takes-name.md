@@ -22,4 +22,4 @@ A new key, whose absence admits any host.
 
 ## Test
 
-`test_host_that_cannot_join_takes_no_name` in `tests/test_spares.py`.
+`test_host_that_cannot_join_takes_no_name` in `tests/operations/test_spares.py`.

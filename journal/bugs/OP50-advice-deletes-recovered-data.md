@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`test_recovered_member_keeps_its_data_beside_a_second_cluster` in `tests/test_etcd_recovery.py`.
+`test_recovered_member_keeps_its_data_beside_a_second_cluster` in `tests/etcd/test_etcd_recovery.py`.

@@ -25,4 +25,4 @@ Such a refusal takes 5 s, and leaves the leadership moved.
 ## Test
 
 `test_leader_that_connects_the_other_members_is_not_safe_to_stop` and `test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop` in
-`tests/test_stop_checks.py`.
+`tests/operations/test_stop_checks.py`.

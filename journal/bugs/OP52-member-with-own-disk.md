@@ -22,4 +22,4 @@ The copy is in `data/recovery`, and replaces `data/member`. Deletions empty a mo
 
 ## Test
 
-`tests/test_mount_points.py`.
+`tests/storage/test_mount_points.py`.

@@ -24,4 +24,4 @@ Such a host still needs a restart with `--settings`.
 
 ## Test
 
-`test_settings_from_an_outdated_record_are_reported` in `tests/test_spares.py`.
+`test_settings_from_an_outdated_record_are_reported` in `tests/operations/test_spares.py`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_change_of_another_setting_does_not_restore_the_first_retention` in `tests/test_spares.py`.
+`test_change_of_another_setting_does_not_restore_the_first_retention` in `tests/operations/test_spares.py`.

@@ -22,4 +22,4 @@ If all hosts with machines lose their disks, and a setting changes at the same s
 
 ## Test
 
-`test_settings_change_although_all_machines_have_new_directories` in `tests/test_spares.py`.
+`test_settings_change_although_all_machines_have_new_directories` in `tests/operations/test_spares.py`.

@@ -30,4 +30,4 @@ Beside a leader whose syncs take 300 ms more, the status does not name a stalled
 
 `test_follower_is_not_safe_to_stop_beside_a_stalled_disk`, `test_status_names_a_follower_with_a_stalled_disk` and
 `test_leader_that_connects_the_other_members_is_not_safe_to_stop` in
-`tests/test_stop_checks.py`.
+`tests/operations/test_stop_checks.py`.

@@ -23,4 +23,4 @@ If a setting changes at the same stop at which that host loses its disk, it need
 
 ## Test
 
-`test_host_with_all_machines_does_not_restore_the_first_retention` in `tests/test_spares.py`.
+`test_host_with_all_machines_does_not_restore_the_first_retention` in `tests/operations/test_spares.py`.

@@ -23,4 +23,4 @@ A few more syncs at a member's first start.
 
 ## Test
 
-`test_removal_empties_the_mount_points` in `tests/test_mount_points.py`.
+`test_removal_empties_the_mount_points` in `tests/storage/test_mount_points.py`.

@@ -24,4 +24,4 @@ A deliberate decrease on a host with a new disk needs the flag beside `--setting
 
 ## Test
 
-`test_outdated_settings_file_does_not_lower_the_retention` and `test_flag_lowers_the_retention_of_a_new_directory` in `tests/test_spares.py`.
+`test_outdated_settings_file_does_not_lower_the_retention` and `test_flag_lowers_the_retention_of_a_new_directory` in `tests/operations/test_spares.py`.

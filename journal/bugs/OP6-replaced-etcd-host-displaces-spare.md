@@ -22,4 +22,4 @@ One more process on such a host.
 
 ## Test
 
-`test_replaced_host_without_machines_stays_out` in `tests/test_spares.py`.
+`test_replaced_host_without_machines_stays_out` in `tests/operations/test_spares.py`.

@@ -23,4 +23,4 @@ The wait caused OP66.
 
 ## Test
 
-`test_removed_member_is_reported_with_its_remedy[etcd]` in `tests/test_etcd_recovery.py`.
+`test_removed_member_is_reported_with_its_remedy[etcd]` in `tests/etcd/test_etcd_recovery.py`.

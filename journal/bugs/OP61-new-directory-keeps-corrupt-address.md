@@ -29,4 +29,4 @@ without a checksum. A record of the settings that no member has intact counts as
 ## Test
 
 `test_new_directory_does_not_take_a_corrupt_address_of_another_host`, `test_new_directory_reads_past_a_corrupt_member`,
-`test_upgrade_adds_the_checksum_only_to_a_correct_record` and `test_host_file_repairs_a_corrupt_address_of_another_host` in `tests/test_spares.py`.
+`test_upgrade_adds_the_checksum_only_to_a_correct_record` and `test_host_file_repairs_a_corrupt_address_of_another_host` in `tests/operations/test_spares.py`.

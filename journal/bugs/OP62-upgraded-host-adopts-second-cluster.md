@@ -24,4 +24,4 @@ Until then, the host exchanges addresses with any cluster that has its credentia
 
 ## Test
 
-`test_upgraded_host_without_a_member_rejoins_after_a_second_cluster` in `tests/test_etcd_recovery.py`.
+`test_upgraded_host_without_a_member_rejoins_after_a_second_cluster` in `tests/etcd/test_etcd_recovery.py`.

@@ -25,4 +25,4 @@ existing ones then needs a second stop.
 
 ## Test
 
-`test_outdated_settings_file_does_not_disable_fsync` and `test_first_command_cancels_the_exemption_of_a_flag` in `tests/test_spares.py`.
+`test_outdated_settings_file_does_not_disable_fsync` and `test_first_command_cancels_the_exemption_of_a_flag` in `tests/operations/test_spares.py`.

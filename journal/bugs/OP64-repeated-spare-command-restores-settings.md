@@ -23,4 +23,4 @@ A host that was down during a change needs the flags of that change, even with a
 
 ## Test
 
-`test_repeated_command_of_a_spare_does_not_lower_the_retention` and `test_flags_confirm_each_setting_of_a_file` in `tests/test_spares.py`.
+`test_repeated_command_of_a_spare_does_not_lower_the_retention` and `test_flags_confirm_each_setting_of_a_file` in `tests/operations/test_spares.py`.

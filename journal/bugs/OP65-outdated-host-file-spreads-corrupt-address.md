@@ -22,4 +22,4 @@ That repair needs an answer of etcd during the `up`.
 
 ## Test
 
-`test_outdated_host_file_does_not_spread_a_corrupt_address` in `tests/test_spares.py`.
+`test_outdated_host_file_does_not_spread_a_corrupt_address` in `tests/operations/test_spares.py`.

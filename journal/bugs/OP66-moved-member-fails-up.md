@@ -22,4 +22,4 @@ None. The error remains if the destination has an address that this host has not
 
 ## Test
 
-`test_old_host_without_machines_starts_before_etcd_has_a_quorum` in `tests/test_etcd_moves.py`.
+`test_old_host_without_machines_starts_before_etcd_has_a_quorum` in `tests/etcd/test_etcd_moves.py`.

@@ -23,4 +23,4 @@ One more read for each status, and 1 s after a slow one. `down --if-safe` refuse
 
 ## Test
 
-`test_status_names_a_leader_with_a_slow_disk` in `tests/test_stop_checks.py`.
+`test_status_names_a_leader_with_a_slow_disk` in `tests/operations/test_stop_checks.py`.

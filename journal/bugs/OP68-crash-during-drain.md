@@ -24,4 +24,4 @@ Such a `drain` exits with 1 and leaves the machines drained; repeat it after the
 
 ## Test
 
-`test_crash_during_the_drain_makes_it_unsafe` in `tests/test_drain_safety.py`.
+`test_crash_during_the_drain_makes_it_unsafe` in `tests/operations/test_drain_safety.py`.

@@ -30,4 +30,4 @@ A corrupt copy counts only once the root has recorded its removal (OP98), so one
 ## Test
 
 `test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop` and `test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped` in
-`tests/test_drain_safety.py`, and `SoleHoldersTest`.
+`tests/operations/test_drain_safety.py`, and `SoleHoldersTest`.

@@ -22,4 +22,4 @@ Without a quorum of etcd, the command still needs `--settings`.
 
 ## Test
 
-`test_first_command_adopts_the_changed_settings` in `tests/test_spares.py`.
+`test_first_command_adopts_the_changed_settings` in `tests/operations/test_spares.py`.

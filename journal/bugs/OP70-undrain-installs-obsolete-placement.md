@@ -26,4 +26,4 @@ The snapshot has the drained machines as a trailing field. A change that only gi
 ## Test
 
 `test_undrain_keeps_a_placement_from_between_two_drains` and `test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in
-`tests/test_drain_safety.py`.
+`tests/operations/test_drain_safety.py`.

@@ -22,4 +22,4 @@ The status lists the files of the local etcd members. A member of `--client-grou
 
 ## Test
 
-`test_status_reports_a_disk_without_space_for_results` in `tests/test_node_resources.py`.
+`test_status_reports_a_disk_without_space_for_results` in `tests/network/test_node_resources.py`.

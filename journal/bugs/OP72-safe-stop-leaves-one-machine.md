@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_second_to_last_machine_is_not_safe_to_stop` in `tests/test_stop_checks.py`.
+`test_second_to_last_machine_is_not_safe_to_stop` in `tests/operations/test_stop_checks.py`.

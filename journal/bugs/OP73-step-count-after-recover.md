@@ -22,4 +22,4 @@ The next step number is now the sum of both. A recovery under version 0.3.0 did 
 
 ## Test
 
-`test_status_does_not_count_the_skipped_step_numbers` in `tests/test_etcd_recovery.py`.
+`test_status_does_not_count_the_skipped_step_numbers` in `tests/etcd/test_etcd_recovery.py`.

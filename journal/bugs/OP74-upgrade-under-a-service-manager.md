@@ -22,4 +22,4 @@ None. `down` still cannot tell whether a service manager will restart its proces
 
 ## Test
 
-`test_up_refuses_a_running_node_of_another_version` in `tests/test_cluster_lifecycle.py`.
+`test_up_refuses_a_running_node_of_another_version` in `tests/operations/test_cluster_lifecycle.py`.

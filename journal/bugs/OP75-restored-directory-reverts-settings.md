@@ -24,4 +24,4 @@ If a change has served on only some hosts and is then given up, the others need 
 
 ## Test
 
-`test_restored_directory_does_not_lower_the_retention` in `tests/test_spares.py`.
+`test_restored_directory_does_not_lower_the_retention` in `tests/operations/test_spares.py`.

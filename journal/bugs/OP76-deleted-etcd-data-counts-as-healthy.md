@@ -23,4 +23,4 @@ One more process for each member on a host with machines.
 
 ## Test
 
-`test_member_whose_data_is_deleted_exits_and_rejoins` in `tests/test_etcd_recovery.py`.
+`test_member_whose_data_is_deleted_exits_and_rejoins` in `tests/etcd/test_etcd_recovery.py`.

@@ -23,4 +23,4 @@ At the first start after a recovery, a directory from an old backup is detected 
 
 ## Test
 
-`test_hosts_start_although_the_survivor_missed_a_change_of_settings` in `tests/test_etcd_recovery.py`.
+`test_hosts_start_although_the_survivor_missed_a_change_of_settings` in `tests/etcd/test_etcd_recovery.py`.

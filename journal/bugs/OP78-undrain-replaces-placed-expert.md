@@ -34,4 +34,4 @@ Explicit placements stay unconditional, as documented: they assert that the work
 
 ## Test
 
-`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`, and all of `tests/test_static_workers.py`.
+`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/operations/test_drain_safety.py`, and all of `tests/placement/test_static_workers.py`.

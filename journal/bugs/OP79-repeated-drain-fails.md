@@ -23,4 +23,4 @@ fewer than `--copies` members have been in service since.
 
 ## Test
 
-`test_drain_can_be_repeated_after_the_machines_have_stopped` in `tests/test_drain_safety.py`, and `SoleHoldersTest`.
+`test_drain_can_be_repeated_after_the_machines_have_stopped` in `tests/operations/test_drain_safety.py`, and `SoleHoldersTest`.

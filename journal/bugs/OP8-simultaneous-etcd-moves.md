@@ -22,4 +22,4 @@ After a restart of all hosts, the old directory stays until a later `up`.
 
 ## Test
 
-`tests/test_etcd_moves.py`.
+`tests/etcd/test_etcd_moves.py`.

@@ -27,4 +27,4 @@ A flag in the request, the log and the snapshot. A placement that an operator or
 
 ## Test
 
-`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/test_drain_safety.py`.
+`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/operations/test_drain_safety.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_spare_takes_the_hosts_of_the_members_from_etcd` in `tests/test_spares.py`.
+`test_spare_takes_the_hosts_of_the_members_from_etcd` in `tests/operations/test_spares.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_outdated_file_in_a_restored_directory_does_not_lower_the_retention` in `tests/test_spares.py`.
+`test_outdated_file_in_a_restored_directory_does_not_lower_the_retention` in `tests/operations/test_spares.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/test_etcd_data_loss.py`.
+`tests/etcd/test_etcd_data_loss.py`.

@@ -23,5 +23,5 @@ One more thread in each node. A killed node can lose its last lines. Beyond 1 Mi
 
 ## Test
 
-`test_root_serves_while_its_log_is_blocked` in `tests/test_stalled_log.py`, and
+`test_root_serves_while_its_log_is_blocked` in `tests/etcd/test_stalled_log.py`, and
 `BackgroundLogSinkTest.FullPipeBlocksNoCallerAndEachLineIsWrittenOrCounted`.

@@ -23,4 +23,4 @@ Only `up` released the space that is reserved for a start. `up --prepare-only` r
 
 ## Test
 
-`test_node_restarts_on_a_disk_without_a_free_byte` and `test_supervised_processes_restart_on_a_full_disk` in `tests/test_node_resources.py`.
+`test_node_restarts_on_a_disk_without_a_free_byte` and `test_supervised_processes_restart_on_a_full_disk` in `tests/network/test_node_resources.py`.

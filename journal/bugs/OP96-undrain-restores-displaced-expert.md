@@ -24,4 +24,4 @@ The snapshot has the experts of the drained machines. `undrain` also refuses a w
 
 ## Test
 
-`test_undrain_refuses_worker_that_started_for_the_experts_between_two_drains` in `tests/test_static_workers.py`.
+`test_undrain_refuses_worker_that_started_for_the_experts_between_two_drains` in `tests/placement/test_static_workers.py`.

@@ -25,4 +25,4 @@ So can one whose machine dies after `undrain` has read the rows, or has returned
 
 ## Test
 
-`test_undrain_gives_a_dead_machine_no_replica_that_its_worker_lacks` in `tests/test_static_workers.py`.
+`test_undrain_gives_a_dead_machine_no_replica_that_its_worker_lacks` in `tests/placement/test_static_workers.py`.

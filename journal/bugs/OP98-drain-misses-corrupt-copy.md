@@ -24,4 +24,4 @@ One more log entry for each such repair. The lost result may be unrelated to the
 
 ## Test
 
-`test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt` in `tests/test_drain_safety.py`.
+`test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt` in `tests/operations/test_drain_safety.py`.

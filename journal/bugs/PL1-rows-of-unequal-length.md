@@ -25,5 +25,5 @@ lengths in `Placement` would have stopped existing clusters instead.
 
 ## Test
 
-`KeepsTheHostsOfRowsOfUnequalLength` and `TreatsRecordedInvalidPlacementAsAbandoned`; `tests/test_stored_format.py` opens
+`KeepsTheHostsOfRowsOfUnequalLength` and `TreatsRecordedInvalidPlacementAsAbandoned`; `tests/storage/test_stored_format.py` opens
 `format_2_invalid_placement`, a cluster that commit 615ae9a has stopped in this way.

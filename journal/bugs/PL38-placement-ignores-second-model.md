@@ -27,4 +27,4 @@ If they cannot load experts, `drain` takes all of them or none. The searches sti
 
 ## Test
 
-`tests/test_placement_host_groups.py` and `AbandonsComputedChangeThatTakesTheLastReplicaOfOneModel`.
+`tests/placement/test_placement_host_groups.py` and `AbandonsComputedChangeThatTakesTheLastReplicaOfOneModel`.

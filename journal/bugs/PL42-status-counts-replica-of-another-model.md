@@ -25,4 +25,4 @@ A field in the client protocol.
 ## Test
 
 `test_replica_of_another_model_does_not_make_a_host_safe_to_stop` and `test_place_replaces_a_dead_worker_within_its_model`.
-The expected failure `test_repair_restores_min_replicas_for_each_model` in `tests/test_placement_host_groups.py` shows what remains.
+The expected failure `test_repair_restores_min_replicas_for_each_model` in `tests/placement/test_placement_host_groups.py` shows what remains.

@@ -22,4 +22,4 @@ None measured.
 
 ## Test
 
-`test_status_names_the_experts_that_a_running_model_lacks` in `tests/test_placement_host_groups.py`.
+`test_status_names_the_experts_that_a_running_model_lacks` in `tests/placement/test_placement_host_groups.py`.

@@ -29,4 +29,4 @@ A field in the client protocol. The experts of a worker that is only paused, or 
 
 ## Test
 
-`test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine` and the three tests after it in `tests/test_placement_host_groups.py`.
+`test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine` and the three tests after it in `tests/placement/test_placement_host_groups.py`.

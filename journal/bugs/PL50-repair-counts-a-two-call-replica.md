@@ -22,4 +22,4 @@ None measured.
 
 ## Test
 
-`test_replica_on_a_two_call_rank_does_not_count_for_the_workers` in `tests/test_placement_host_groups.py`.
+`test_replica_on_a_two_call_rank_does_not_count_for_the_workers` in `tests/placement/test_placement_host_groups.py`.

@@ -22,4 +22,4 @@ One placement request for each poll in that case.
 
 ## Test
 
-`test_model_starts_although_another_model_has_unhosted_experts` in `tests/test_python_torch_moving_experts.py`.
+`test_model_starts_although_another_model_has_unhosted_experts` in `tests/pytorch/test_python_torch_moving_experts.py`.

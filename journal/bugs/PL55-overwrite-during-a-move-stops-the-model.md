@@ -29,4 +29,4 @@ The call can wait 10 s, and a move 1 s.
 
 ## Test
 
-`test_overwritten_replica_of_an_abandoned_placement_is_dropped`, `test_all_processes_may_overwrite_their_experts_during_a_move`, and `test_owner_may_overwrite_a_moving_expert_through_an_old_result`, an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_overwritten_replica_of_an_abandoned_placement_is_dropped`, `test_all_processes_may_overwrite_their_experts_during_a_move`, and `test_owner_may_overwrite_a_moving_expert_through_an_old_result`, an expected failure, in `tests/pytorch/test_python_torch_moving_experts.py`.

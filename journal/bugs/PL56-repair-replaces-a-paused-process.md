@@ -26,4 +26,4 @@ A change that replicates a paused process's experts is abandoned as a whole afte
 
 ## Test
 
-`tests/test_python_torch_absent_owners.py`.
+`tests/pytorch/test_python_torch_absent_owners.py`.

@@ -35,4 +35,4 @@ A traversal now shares PL60's open part with `get_expert_parameters()` also if t
 
 ## Test
 
-`test_abandoned_change_never_reorders_the_parameters` and the four tests after it in `tests/test_python_torch_moving_experts.py`, and `tests/test_python_torch_random_moves.py`.
+`test_abandoned_change_never_reorders_the_parameters` and the four tests after it in `tests/pytorch/test_python_torch_moving_experts.py`, and `tests/pytorch/test_python_torch_random_moves.py`.

@@ -33,4 +33,4 @@ If processes overwrite a replica more than 5 s apart while passes run, those rai
 
 ## Test
 
-`test_write_during_the_approval_delay_rejects_a_new_replica` and the tests after it in `tests/test_python_torch_moving_experts.py`. `test_replica_that_is_added_between_the_accesses_is_overwritten` is an expected failure.
+`test_write_during_the_approval_delay_rejects_a_new_replica` and the tests after it in `tests/pytorch/test_python_torch_moving_experts.py`. `test_replica_that_is_added_between_the_accesses_is_overwritten` is an expected failure.

@@ -22,4 +22,4 @@ It applies only to a process that has frozen nothing. Any other rejects the plac
 
 ## Test
 
-`test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains` in `tests/test_python_torch_moving_experts.py`.
+`test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains` in `tests/pytorch/test_python_torch_moving_experts.py`.

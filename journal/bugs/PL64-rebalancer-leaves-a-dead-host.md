@@ -28,5 +28,5 @@ Under the rebalancer, the first access takes two connections. During an outage o
 
 ## Test
 
-`test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine` and the four tests after it in `tests/test_python_torch_absent_owners.py`.
-The expected failure `test_rebalancer_replaces_a_dead_process_that_has_only_read_its_experts` in `tests/test_python_torch_absent_owners.py` shows what remains.
+`test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine` and the four tests after it in `tests/pytorch/test_python_torch_absent_owners.py`.
+The expected failure `test_rebalancer_replaces_a_dead_process_that_has_only_read_its_experts` in `tests/pytorch/test_python_torch_absent_owners.py` shows what remains.

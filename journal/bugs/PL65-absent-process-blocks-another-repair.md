@@ -22,4 +22,4 @@ One more change of the placement. A repair can wait 15 s behind an earlier attem
 
 ## Test
 
-`test_rebalancer_replaces_an_exited_process_beside_an_absent_one` in `tests/test_python_torch_absent_owners.py`.
+`test_rebalancer_replaces_an_exited_process_beside_an_absent_one` in `tests/pytorch/test_python_torch_absent_owners.py`.

@@ -22,4 +22,4 @@ A slow traversal delays a move for its whole duration, up to 10 s.
 
 ## Test
 
-`test_new_traversal_of_one_layer_waits_for_the_decision` and the two tests after it in `tests/test_python_torch_parameter_access.py`.
+`test_new_traversal_of_one_layer_waits_for_the_decision` and the two tests after it in `tests/pytorch/test_python_torch_parameter_access.py`.

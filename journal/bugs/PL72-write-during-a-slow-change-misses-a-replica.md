@@ -31,4 +31,4 @@ The checks take up to 10% of a core during a move, so their interval grows with 
 
 ## Test
 
-`test_write_after_the_approval_abandons_a_slow_change`, `test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, and `test_write_that_a_slow_change_has_missed_can_be_repeated`, all in `tests/test_python_torch_moving_experts.py`.
+`test_write_after_the_approval_abandons_a_slow_change`, `test_write_during_a_slow_change_reaches_a_prepared_replica`, an expected failure, and `test_write_that_a_slow_change_has_missed_can_be_repeated`, all in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -23,4 +23,4 @@ The status still needs no etcd. On such a host it lists the critical problem `et
 
 ## Test
 
-`test_evicted_half_gives_no_placement` in `tests/test_placement_commands.py`.
+`test_evicted_half_gives_no_placement` in `tests/placement/test_placement_commands.py`.

@@ -40,4 +40,4 @@ A pause after the dispatch's `timeout` can fail a step that would have committed
 
 ## Test
 
-`tests/test_placement_open_dispatch.py`, where the repairs beside a live client's open handle and beside a paused load are expected failures, and `RootRoleTest.FailureOfAPolledCallNamesThePausedRank`.
+`tests/placement/test_placement_open_dispatch.py`, where the repairs beside a live client's open handle and beside a paused load are expected failures, and `RootRoleTest.FailureOfAPolledCallNamesThePausedRank`.

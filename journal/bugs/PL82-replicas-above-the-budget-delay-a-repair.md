@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`RepairTest.ReplicasAboveTheBudgetDoNotDelayARepair` in `src/rebalancer/rebalancer_test.cc`.
+`RepairTest.ReplicasAboveTheBudgetDoNotDelayARepair` in `src/control/rebalancer/rebalancer_test.cc`.

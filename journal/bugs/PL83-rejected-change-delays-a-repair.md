@@ -22,4 +22,4 @@ A lasting rejection causes up to six more requests.
 
 ## Test
 
-`RepairTest.RetriesWithBackoffAfterARejectionForAHostThatDoesNotServe` in `src/rebalancer/rebalancer_test.cc`.
+`RepairTest.RetriesWithBackoffAfterARejectionForAHostThatDoesNotServe` in `src/control/rebalancer/rebalancer_test.cc`.

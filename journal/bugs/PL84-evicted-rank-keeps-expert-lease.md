@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_rank_that_is_evicted_during_a_dispatch_drops_its_experts_later` in `tests/test_python_two_call_hosts.py`.
+`test_rank_that_is_evicted_during_a_dispatch_drops_its_experts_later` in `tests/client/test_python_two_call_hosts.py`.

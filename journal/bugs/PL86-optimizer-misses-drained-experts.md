@@ -24,4 +24,4 @@ One scan of the garbage collector's objects at each switch that adds experts to 
 
 ## Test
 
-`test_training_raises_if_one_optimizer_precedes_a_move` and the test after it in `tests/test_python_torch_moving_experts.py`.
+`test_training_raises_if_one_optimizer_precedes_a_move` and the test after it in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -23,4 +23,4 @@ A process without experts that narrows its model through `.data` gets experts wi
 
 ## Test
 
-`test_moved_experts_have_the_dtype_of_their_layer` in `tests/test_python_torch_moving_experts.py`.
+`test_moved_experts_have_the_dtype_of_their_layer` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -23,4 +23,4 @@ After such a loop, its slots stay unused for 10 s to an hour. A new root counts 
 
 ## Test
 
-`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the two tests after it in `src/rebalancer/rebalancer_test.cc`.
+`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the two tests after it in `src/control/rebalancer/rebalancer_test.cc`.

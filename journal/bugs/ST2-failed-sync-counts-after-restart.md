@@ -24,4 +24,4 @@ Without direct I/O, each start writes all stored results once more.
 
 ## Test
 
-`tests/test_failed_sync.py`, on a FUSE file system that behaves so. The simulator's disk keeps such writes too, but it replaces the code that has this fix.
+`tests/storage/test_failed_sync.py`, on a FUSE file system that behaves so. The simulator's disk keeps such writes too, but it replaces the code that has this fix.

@@ -25,6 +25,6 @@ recent results as in ST1.
 
 ## Test
 
-`test_job_of_a_client_that_is_paused_while_its_machine_restarts_keeps_its_results` in `tests/test_durability.py`.
+`test_job_of_a_client_that_is_paused_while_its_machine_restarts_keeps_its_results` in `tests/storage/test_durability.py`.
 It waits for the reconnection before its call. Without that it failed once: the resumed process sent the call on its dead connection, which gives the
 documented `ABANDONED`. A call that was queued before the resumption failed so in 1 of 12 runs, and one 2 s after it in none of 12.

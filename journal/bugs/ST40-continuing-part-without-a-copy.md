@@ -27,4 +27,4 @@ Where `--copies` holders cannot cover all parts, each result needs disk space fo
 
 ## Test
 
-`tests/test_crash_domains.py` and `RandomGraphTest`.
+`tests/storage/test_crash_domains.py` and `RandomGraphTest`.

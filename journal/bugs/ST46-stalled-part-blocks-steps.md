@@ -25,5 +25,5 @@ It does in version 0.3.0 too, but that one selects other holders on a mesh: with
 
 ## Test
 
-`BackupDoesNotTryEachStalledDiskOfALargePart` and the two tests after it in `src/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
+`BackupDoesNotTryEachStalledDiskOfALargePart` and the two tests after it in `src/storage/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
 `BackupIsConfirmedIfEnoughDisksAreHealthy` is an expected failure for the remaining timeouts.

@@ -23,4 +23,4 @@ None was built. Two copies cannot cover three disjoint parts, so keeping the bou
 
 ## Test
 
-`test_additional_copies_fit_a_disk_of_the_documented_size` in `tests/test_node_resources.py` is an expected failure.
+`test_additional_copies_fit_a_disk_of_the_documented_size` in `tests/network/test_node_resources.py` is an expected failure.

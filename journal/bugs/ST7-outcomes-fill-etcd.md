@@ -25,5 +25,5 @@ At most about 40,000 steps a second in the long run, and about 4,000 failed step
 
 ## Test
 
-`tests/test_etcd_quota.py` and `DecisionLogTest.LimitsTheRateOfOutcomesButNotOfEpochs`. The first reproduction lowered the quota to 16 MB, which
+`tests/etcd/test_etcd_quota.py` and `DecisionLogTest.LimitsTheRateOfOutcomesButNotOfEpochs`. The first reproduction lowered the quota to 16 MB, which
 cannot hold the promised 2^20 outcomes, so it was replaced.

@@ -35,5 +35,5 @@ limited to about 1,200 a second.
 
 ## Test
 
-`test_results_leave_etcd_its_space_and_a_full_disk_starts` in `tests/test_node_resources.py`, `DiskBudgetTest`,
+`test_results_leave_etcd_its_space_and_a_full_disk_starts` in `tests/network/test_node_resources.py`, `DiskBudgetTest`,
 `DiskFaultTest.RootKnowsWhileEtcdIsShortOfSpaceBesideAnyMember` and `DecisionLogTest.LowersTheRateOfOutcomesWhileEtcdIsShortOfSpace`.

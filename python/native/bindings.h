@@ -8,7 +8,7 @@
 #include <tuple>
 #include <utility>
 
-#include "client/memory_pool.h"
+#include "client/library/memory_pool.h"
 #include "hulmesh/client.h"
 
 // The parts of hulmesh._native: the C++ client with untyped buffers. The Python modules add dtypes

@@ -4,11 +4,11 @@
 #include <cstdio>
 #include <memory>
 
-#include "bench/bench_runner.h"
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
-#include "cluster/cluster.h"
 #include "io/clock.h"
+#include "operations/cluster/cluster.h"
+#include "tools/bench/bench_runner.h"
 
 namespace hulmesh {
 namespace {

@@ -4,12 +4,12 @@
 
 #include "base/check.h"
 #include "cli/command_registry.h"
-#include "cluster/credential_rotation.h"
-#include "cluster/etcd_changes.h"
-#include "cluster/etcd_recovery.h"
-#include "cluster/state_changes.h"
-#include "deployment/deployment.h"
 #include "io/clock.h"
+#include "operations/cluster/credential_rotation.h"
+#include "operations/cluster/etcd_changes.h"
+#include "operations/cluster/etcd_recovery.h"
+#include "operations/cluster/state_changes.h"
+#include "operations/deployment/deployment.h"
 
 namespace hulmesh {
 namespace {

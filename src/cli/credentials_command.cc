@@ -1,7 +1,7 @@
 #include "base/check.h"
 #include "cli/command_registry.h"
-#include "cluster/host_file.h"
-#include "deployment/credentials.h"
+#include "operations/cluster/host_file.h"
+#include "operations/deployment/credentials.h"
 
 namespace hulmesh {
 namespace {

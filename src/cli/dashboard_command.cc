@@ -4,7 +4,7 @@
 
 #include "cli/command_registry.h"
 #include "io/tcp_socket.h"
-#include "monitor/dashboard_server.h"
+#include "operations/monitor/dashboard_server.h"
 
 namespace hulmesh {
 namespace {

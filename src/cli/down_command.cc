@@ -5,9 +5,9 @@
 
 #include "base/check.h"
 #include "cli/command_registry.h"
-#include "cluster/cluster_guard.h"
 #include "io/clock.h"
-#include "monitor/stop_effects.h"
+#include "operations/cluster/cluster_guard.h"
+#include "operations/monitor/stop_effects.h"
 
 namespace hulmesh {
 namespace {

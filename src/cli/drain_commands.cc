@@ -6,8 +6,8 @@
 
 #include "cli/command_registry.h"
 #include "cli/placement_change.h"
-#include "monitor/diagnosis.h"
-#include "monitor/stop_effects.h"
+#include "operations/monitor/diagnosis.h"
+#include "operations/monitor/stop_effects.h"
 #include "placer/placement_repair.h"
 #include "topology/text_parsing.h"
 

@@ -1,6 +1,6 @@
 #include "cli/command_registry.h"
-#include "cluster/cluster_processes.h"
-#include "cluster/etcd_member.h"
+#include "operations/cluster/cluster_processes.h"
+#include "operations/cluster/etcd_member.h"
 
 namespace hulmesh {
 namespace {

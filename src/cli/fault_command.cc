@@ -1,5 +1,5 @@
 #include "cli/command_registry.h"
-#include "cluster/fault_injection.h"
+#include "operations/cluster/fault_injection.h"
 
 namespace hulmesh {
 namespace {

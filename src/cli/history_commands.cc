@@ -6,7 +6,7 @@
 
 #include "cli/command_registry.h"
 #include "io/clock.h"
-#include "monitor/history.h"
+#include "operations/monitor/history.h"
 
 namespace hulmesh {
 namespace {

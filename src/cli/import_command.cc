@@ -4,11 +4,11 @@
 
 #include "cli/command_registry.h"
 #include "cli/output_files.h"
-#include "importer/capture_reader.h"
-#include "importer/placement_mapper.h"
-#include "importer/placement_reader.h"
-#include "importer/trace_builder.h"
 #include "io/files.h"
+#include "tools/importer/capture_reader.h"
+#include "tools/importer/placement_mapper.h"
+#include "tools/importer/placement_reader.h"
+#include "tools/importer/trace_builder.h"
 #include "topology/placement_file.h"
 #include "topology/topology_builders.h"
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_registry.h"
-#include "cluster/link_measurement.h"
+#include "operations/cluster/link_measurement.h"
 
 namespace hulmesh {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "base/check.h"
 #include "cli/command_registry.h"
-#include "cluster/cluster_processes.h"
-#include "cluster/host_addresses.h"
-#include "cluster/process.h"
-#include "cluster/start_reserve.h"
+#include "operations/cluster/cluster_processes.h"
+#include "operations/cluster/host_addresses.h"
+#include "operations/cluster/process.h"
+#include "operations/cluster/start_reserve.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
 

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/parallel.h"
-#include "client/cluster_requests.h"
-#include "rebalancer/layer_planning.h"
+#include "client/library/cluster_requests.h"
+#include "control/rebalancer/layer_planning.h"
 
 namespace hulmesh {
 namespace {

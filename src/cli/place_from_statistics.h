@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "monitor/snapshot.h"
+#include "operations/monitor/snapshot.h"
 #include "topology/host_group.h"
 
 namespace hulmesh {

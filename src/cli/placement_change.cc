@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "monitor/diagnosis.h"
+#include "control/rebalancer/layer_planning.h"
+#include "operations/monitor/diagnosis.h"
 #include "placer/host_lists.h"
-#include "rebalancer/layer_planning.h"
 
 namespace hulmesh {
 namespace {

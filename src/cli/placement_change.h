@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "client/cluster_requests.h"
+#include "client/library/cluster_requests.h"
 #include "topology/cluster_config.h"
 
 // Installs placements that a command computes from the state of a running cluster.

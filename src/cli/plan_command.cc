@@ -7,8 +7,8 @@
 #include "cli/command_registry.h"
 #include "cli/plan_comparison.h"
 #include "cli/workload_flags.h"
-#include "workload/plan_runner.h"
-#include "workload/trace.h"
+#include "tools/workload/plan_runner.h"
+#include "tools/workload/trace.h"
 
 namespace hulmesh {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "placer/counts_workload.h"
 #include "placer/placement_search.h"
-#include "workload/plan_runner.h"
+#include "tools/workload/plan_runner.h"
 
 namespace hulmesh {
 namespace {

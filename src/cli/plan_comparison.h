@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "workload/scenario.h"
+#include "tools/workload/scenario.h"
 
 // The table of `hulmesh plan --compare-torus` and `--compare-slots`.
 namespace hulmesh {

@@ -5,8 +5,8 @@
 
 #include "cli/command_registry.h"
 #include "cli/output_files.h"
-#include "monitor/page.h"
-#include "monitor/report_file.h"
+#include "operations/monitor/page.h"
+#include "operations/monitor/report_file.h"
 
 namespace hulmesh {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/range_set.h"
 #include "cli/command_registry.h"
-#include "client/cluster_requests.h"
+#include "client/library/cluster_requests.h"
 
 namespace hulmesh {
 namespace {

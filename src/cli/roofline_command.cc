@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/command_registry.h"
-#include "cluster/socket_roofline.h"
+#include "operations/cluster/socket_roofline.h"
 
 namespace hulmesh {
 namespace {

@@ -7,8 +7,8 @@
 #include "base/parallel.h"
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
-#include "simulator/campaign.h"
-#include "simulator/workload_run.h"
+#include "tools/simulator/campaign.h"
+#include "tools/simulator/workload_run.h"
 
 namespace hulmesh {
 namespace {

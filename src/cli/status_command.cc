@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "cli/command_registry.h"
-#include "monitor/prometheus_metrics.h"
-#include "monitor/status_json.h"
-#include "monitor/status_text.h"
+#include "operations/monitor/prometheus_metrics.h"
+#include "operations/monitor/status_json.h"
+#include "operations/monitor/status_text.h"
 
 namespace hulmesh {
 namespace {

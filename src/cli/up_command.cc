@@ -3,11 +3,11 @@
 #include "base/check.h"
 #include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
-#include "cluster/cluster.h"
-#include "cluster/host_file.h"
-#include "cluster/wiring_file.h"
 #include "io/clock.h"
-#include "workload/static_weights.h"
+#include "operations/cluster/cluster.h"
+#include "operations/cluster/host_file.h"
+#include "operations/cluster/wiring_file.h"
+#include "tools/workload/static_weights.h"
 
 namespace hulmesh {
 namespace {

@@ -13,8 +13,8 @@
 #include "cli/output_files.h"
 #include "placer/counts_file.h"
 #include "placer/counts_workload.h"
-#include "workload/static_weights.h"
-#include "workload/trace.h"
+#include "tools/workload/static_weights.h"
+#include "tools/workload/trace.h"
 
 namespace hulmesh {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "cli/cluster_flags.h"
 #include "placer/layer_demand.h"
-#include "workload/run_report.h"
-#include "workload/scenario.h"
+#include "tools/workload/run_report.h"
+#include "tools/workload/scenario.h"
 
 namespace hulmesh {
 

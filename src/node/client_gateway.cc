@@ -1,6 +1,6 @@
 #include "node/client_gateway.h"
 
-#include "control/expert_hosts.h"
+#include "control/plane/expert_hosts.h"
 #include "hulmesh/types.h"
 #include "protocol/wire_sizes.h"
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "control/control_plane.h"
-#include "exchange/exchange.h"
-#include "jobs/job_service.h"
-#include "rebalancer/demand_collector.h"
-#include "replication/result_store.h"
+#include "control/jobs/job_service.h"
+#include "control/plane/control_plane.h"
+#include "control/rebalancer/demand_collector.h"
+#include "dataplane/exchange/exchange.h"
+#include "storage/replication/result_store.h"
 
 namespace hulmesh {
 

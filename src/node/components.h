@@ -2,10 +2,10 @@
 
 #include <memory>
 
+#include "control/rebalancer/placement_monitor.h"
+#include "control/rebalancer/rebalancer.h"
 #include "node/client_gateway.h"
 #include "node/node.h"
-#include "rebalancer/placement_monitor.h"
-#include "rebalancer/rebalancer.h"
 #include "routing/router.h"
 
 namespace hulmesh {

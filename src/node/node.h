@@ -9,17 +9,17 @@
 
 #include "base/log_level.h"
 #include "base/types.h"
-#include "commit/log_limits.h"
-#include "exchange/step_progress.h"
+#include "control/commit/log_limits.h"
+#include "dataplane/exchange/step_progress.h"
+#include "dataplane/transport/frame.h"
+#include "dataplane/transport/link_counters.h"
+#include "dataplane/transport/link_monitor.h"
 #include "protocol/admin_message.h"
 #include "protocol/cluster_status.h"
 #include "protocol/log_entries.h"
 #include "protocol/store_messages.h"
-#include "store/disk.h"
+#include "storage/store/disk.h"
 #include "topology/cluster_config.h"
-#include "transport/frame.h"
-#include "transport/link_counters.h"
-#include "transport/link_monitor.h"
 
 namespace hulmesh {
 

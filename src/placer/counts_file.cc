@@ -7,10 +7,10 @@
 #include <set>
 
 #include "base/check.h"
-#include "importer/input_formats.h"
-#include "importer/torch_file.h"
 #include "io/files.h"
 #include "placer/counts_table.h"
+#include "tools/importer/input_formats.h"
+#include "tools/importer/torch_file.h"
 #include "topology/text_parsing.h"
 
 namespace hulmesh {

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
-#include "workload/token_sampler.h"
+#include "tools/workload/token_sampler.h"
 
 namespace hulmesh {
 namespace {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/machine_set.h"
-#include "workload/random.h"
-#include "workload/workload.h"
+#include "tools/workload/random.h"
+#include "tools/workload/workload.h"
 
 namespace hulmesh {
 

@@ -10,9 +10,9 @@
 #include "placer/host_lists.h"
 #include "placer/port_load_model.h"
 #include "placer/tree_cost_sampler.h"
+#include "tools/workload/popularity.h"
+#include "tools/workload/workload_placement.h"
 #include "topology/cluster_config.h"
-#include "workload/popularity.h"
-#include "workload/workload_placement.h"
 
 // journal/placement-search.md has the measurements behind the constants.
 namespace hulmesh {

@@ -9,8 +9,8 @@
 #include "placer/layer_demand.h"
 #include "placer/machine_graph.h"
 #include "placer/pick_model.h"
+#include "tools/workload/random.h"
 #include "topology/placement.h"
-#include "workload/random.h"
 
 namespace hulmesh {
 

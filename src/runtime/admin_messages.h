@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 #include "io/state_directory.h"
-#include "link/port_report.h"
+#include "net/link/port_report.h"
 #include "node/node.h"
 #include "protocol/wire_sizes.h"
 

@@ -5,7 +5,7 @@
 
 #include "io/buffered_socket.h"
 #include "io/state_directory.h"
-#include "link/listener.h"
+#include "net/link/listener.h"
 #include "runtime/admin_messages.h"
 
 namespace hulmesh {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <map>
 
-#include "link/listener.h"
+#include "net/link/listener.h"
 #include "protocol/limits.h"
 #include "runtime/client_socket.h"
 

@@ -8,13 +8,13 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "etcd/deployment_watcher.h"
-#include "etcd/etcd_client.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
 #include "io/yielding_poller.h"
-#include "link/link_set.h"
+#include "net/link/link_set.h"
 #include "node/node.h"
+#include "operations/etcd/deployment_watcher.h"
+#include "operations/etcd/etcd_client.h"
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
 #include "runtime/client_server.h"

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "store/disk.h"
+#include "storage/store/disk.h"
 
 namespace hulmesh {
 

@@ -10,9 +10,9 @@
 #include <utility>
 
 #include "base/check.h"
-#include "format/result_log_format.h"
 #include "io/clock.h"
 #include "io/files.h"
+#include "storage/format/result_log_format.h"
 
 namespace hulmesh {
 namespace {

@@ -7,7 +7,7 @@
 #include "runtime/disk_budget.h"
 #include "runtime/file_writer.h"
 #include "runtime/task_thread.h"
-#include "store/disk.h"
+#include "storage/store/disk.h"
 
 namespace hulmesh {
 

@@ -13,7 +13,7 @@
 
 #include "base/chunk_pool.h"
 #include "io/file_descriptor.h"
-#include "store/disk.h"
+#include "storage/store/disk.h"
 
 namespace hulmesh {
 

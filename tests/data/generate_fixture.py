@@ -1,6 +1,7 @@
 """Writes the fixture of a storage format into a new directory. format_1 comes from commit 51d1da9.
 
-Usage: PYTHONPATH=build/python:tools:tests python3 tests/data/generate_fixture.py PROGRAM DIRECTORY
+Usage: PYTHONPATH=build/python:tools:tests/support:tests/storage
+       python3 tests/data/generate_fixture.py PROGRAM DIRECTORY
 
 With `--invalid-placement` at the end, the last request has rows of unequal length. Commit 615ae9a
 records them truncated, and then cannot start any more.
@@ -17,10 +18,10 @@ from pathlib import Path
 
 import numpy as np
 from history_checker.etcd_gateway import post_to_etcd
+from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, TOKEN_COUNT
 
 import hulmesh
 from python_support import make_batch
-from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, TOKEN_COUNT
 
 
 def write_fixture(program: str, state_directory: Path, fixture_directory: Path) -> None:

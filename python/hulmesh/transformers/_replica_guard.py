@@ -24,7 +24,7 @@ _POLL_CONNECT_TIMEOUT = 5  # In seconds. `close` waits for a poll, and the next 
 
 
 class _WeightState(enum.Enum):
-    """The values are kWeightStateSuffixes of src/registry/worker_table.h."""
+    """The values are kWeightStateSuffixes of src/control/registry/worker_table.h."""
 
     ORIGINAL = " with original experts"
     MODIFIED = " with modified experts"

@@ -1,7 +1,7 @@
 // Usage: expert_filter bf16|fp8 HIDDEN_SIZE LAYER EXPERT
 //
 // Reads rows of float32 values. For each, writes the dispatched row and the output of the built-in
-// expert, which tests/test_reference.py compares with NumPy.
+// expert, which tests/client/test_reference.py compares with NumPy.
 
 #include <cstdio>
 #include <string>

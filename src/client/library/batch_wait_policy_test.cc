@@ -1,0 +1,51 @@
+#include "client/library/batch_wait_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace hulmesh::internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Returns a policy that has seen batches of many sizes on 32 experts.
+BatchWaitPolicy TrainPolicy(Duration expert_time, Duration row_time) {
+  BatchWaitPolicy policy;
+  for (int index = 0; index < 100; ++index) {
+    const int row_count = 1 << (index % 10);
+    const int expert_count = std::min(row_count, 32);
+    policy.RecordBatch(expert_count, row_count, expert_count * expert_time + row_count * row_time);
+  }
+  return policy;
+}
+
+TEST(BatchWaitPolicyTest, WaitsAtMostForTheCostOfCallingTheExpertsAgain) {
+  const BatchWaitPolicy policy = TrainPolicy(1ms, 1us);
+  EXPECT_GT(policy.GetWait(200, 200), 25ms);
+  EXPECT_LE(policy.GetWait(200, 200), 32ms);
+  EXPECT_EQ(policy.GetWait(200, 0), 0ms);
+  EXPECT_GT(policy.GetQuietPeriod(200, 200, false), 6ms);
+  EXPECT_LT(policy.GetQuietPeriod(200, 50, false), 2ms);
+  EXPECT_EQ(policy.GetQuietPeriod(200, 50, true), policy.GetWait(200, 50));
+  EXPECT_EQ(policy.GetWait(1, 1), 0ms);  // They hardly ever share an expert.
+}
+
+TEST(BatchWaitPolicyTest, NeverWaitsIfOnlyRowsCostTime) {
+  const BatchWaitPolicy policy = TrainPolicy(0ms, 1ms);
+  EXPECT_EQ(policy.GetWait(200, 200), 0ms);
+  EXPECT_TRUE(policy.IsSlow(1));
+}
+
+TEST(BatchWaitPolicyTest, MergesLargeBatchesOnlyIfACallCostsMoreThanTheCopy) {
+  constexpr std::size_t kByteCount = 2 << 20;
+  EXPECT_TRUE(TrainPolicy(1ms, 1us).IsMergeUseful(200, 200, kByteCount));
+  EXPECT_FALSE(TrainPolicy(3us, 1us).IsMergeUseful(200, 200, kByteCount));
+  EXPECT_TRUE(TrainPolicy(3us, 1us).IsMergeUseful(2, 2, kByteCount / 100));
+}
+
+TEST(BatchWaitPolicyTest, TakesUnknownCallsForSlowAndLearnsThatTheyAreFast) {
+  EXPECT_TRUE(BatchWaitPolicy().IsSlow(1));
+  EXPECT_FALSE(TrainPolicy(1us, 1us).IsSlow(8));
+}
+
+}  // namespace
+}  // namespace hulmesh::internal

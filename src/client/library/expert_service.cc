@@ -1,0 +1,374 @@
+#include "client/library/expert_service.h"
+
+#include <algorithm>
+
+#include "numeric/partial_sum.h"
+
+namespace hulmesh::internal {
+namespace {
+
+// Bounds a thread's memory and the delay of the first reply.
+constexpr std::size_t kMaxBatchBytes = 64 << 20;
+// From this mean time of a batch on, the worker counts as computing. A batch counts as at most four
+// times that, since a preempted one says nothing. Measurements: journal/small-step-scheduling.md.
+constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
+constexpr std::size_t kMaxCancelledRangeCount = 4096;
+constexpr int kAveragedBatchCount = 32;
+constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
+constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
+
+}  // namespace
+
+struct ExpertService::Workspace {
+  RankConnection* connection = nullptr;
+  const Rank* rank = nullptr;
+  std::uint64_t generation = 0;
+  std::uint64_t cancellation_count = 0;  // When `requests` were last found to be needed.
+  TimePoint start_time;                  // Of running the experts.
+  ExpertRequests requests;
+  bool has_replied = false;
+  std::size_t expert_count = 0;  // Of all layers of `requests`.
+  std::vector<std::int32_t> experts;
+  std::vector<std::int32_t> row_counts;
+  std::vector<std::uint16_t> outputs;
+  std::vector<const std::uint8_t*> slot_outputs;  // By slot index; null if the expert failed.
+};
+
+ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
+                             ConnectionPool& connections, WorkerCalls& calls)
+    : group_(group),
+      expert_function_(options.expert_function),
+      grouped_function_(options.grouped_expert_function),
+      connections_(connections),
+      calls_(calls),
+      ranks_(group.ranks.size()),
+      free_call_count_(SelectConcurrency(group, options)) {
+  if (!group.session.client.serves_experts) return;
+  connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
+  if (free_call_count_ > 1)
+    watchdog_ = std::jthread([this](const std::stop_token& stop) { RunWatchdog(stop); });
+}
+
+void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                                ExpertRequests requests, const ExpertBatchEnd& batch_end) {
+  std::unique_lock<std::mutex> lock(mutex_);
+  if (is_stopped_) return;
+  Rank& rank = ranks_[rank_index];
+  rank.batch_end = batch_end;
+  rank.queued_slot_count += requests.GetSlots().size();
+  if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
+  rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
+  if (rank.requests.size() == 1) waiting_ranks_.push_back(rank_index);
+  const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
+  lock.unlock();
+  if (ends_wait) has_requests_.notify_all();
+}
+
+void ExpertService::CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                                   const RangeSet& request_ids) {
+  const std::lock_guard lock(mutex_);
+  Rank& rank = ranks_[rank_index];
+  if (std::exchange(rank.cancelled_generation, connection_generation) != connection_generation) {
+    rank.cancelled_ids = {};
+  }
+  rank.cancelled_ids.LimitRangeCount(kMaxCancelledRangeCount);
+  rank.cancelled_ids.Merge(request_ids);
+  ++cancellation_count_;
+  // If all calls are blocked, no thread frees these rows. One that awaits the rank is about to.
+  if (rank.is_awaited) return;
+  DropCancelledRequests(rank);
+  if (rank.requests.empty()) std::erase(waiting_ranks_, rank_index);
+}
+
+void ExpertService::DropCancelledRequests(Rank& rank) {
+  std::erase_if(rank.requests, [&](const QueuedRequests& queued) {
+    if (queued.connection_generation >= rank.cancelled_generation &&
+        !IsCancelled(rank, queued.connection_generation, queued.requests)) {
+      return false;
+    }
+    rank.queued_slot_count -= queued.requests.GetSlots().size();
+    return true;
+  });
+}
+
+void ExpertService::ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation) {
+  std::unique_lock<std::mutex> lock(mutex_);
+  pending_reports_.push_back({rank_index, connection_generation, batch_count_});
+  SendDueReports(lock);
+}
+
+void ExpertService::SendDueReports(std::unique_lock<std::mutex>& lock) {
+  while (!pending_reports_.empty() &&
+         (running_batch_numbers_.empty() ||
+          running_batch_numbers_.front() >= pending_reports_.front().end_batch_number)) {
+    const PendingReport report = pending_reports_.front();
+    pending_reports_.pop_front();
+    lock.unlock();
+    connections_[report.rank_index].SendReplies(report.connection_generation,
+                                                EncodeClientMessage(ExpertCallsEnded{}));
+    lock.lock();
+  }
+}
+
+bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,
+                                const ExpertRequests& requests) {
+  return rank.cancelled_generation == connection_generation &&
+         std::ranges::all_of(requests.GetRequests(), [&](const ExpertRequests::Request& request) {
+           return rank.cancelled_ids.Contains(request.request_id);
+         });
+}
+
+bool ExpertService::IsCancelled(Workspace& workspace) {
+  if (workspace.cancellation_count == cancellation_count_) return false;
+  const std::lock_guard lock(mutex_);
+  if (IsCancelled(*workspace.rank, workspace.generation, workspace.requests)) return true;
+  workspace.cancellation_count = cancellation_count_;
+  return false;
+}
+
+std::future<void> ExpertService::AddBarrier(std::size_t rank_index) {
+  const std::lock_guard lock(mutex_);
+  const Lease lease = std::exchange(ranks_[rank_index].lease, nullptr);
+  return lease ? lease->get_future() : std::promise<void>().get_future();
+}
+
+void ExpertService::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  waiting_ranks_.clear();
+  for (Rank& rank : ranks_) rank.requests.clear();
+}
+
+void ExpertService::RunWatchdog(const std::stop_token& stop) {
+  std::condition_variable_any never_notified;
+  std::unique_lock<std::mutex> lock(mutex_);
+  while (!never_notified.wait_for(lock, stop, kWatchdogInterval,
+                                  [&] { return stop.stop_requested(); })) {
+    if (CanStartCall()) connections_.RequestTaskCall();
+  }
+}
+
+void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
+  thread_local Workspace workspace;
+  std::unique_lock<std::mutex> lock(mutex_);
+  const auto unlock_and_request_thread = [&](bool needs_thread) {
+    lock.unlock();
+    if (needs_thread) connections_.RequestTaskCall();
+  };
+  if (!may_block) return unlock_and_request_thread(CanStartCall() && fast_batch_count_ == 0);
+  while (CanStartCall() && !stop.stop_requested()) {
+    --free_call_count_;
+    const std::size_t rank_index = waiting_ranks_.front();
+    waiting_ranks_.pop_front();
+    Rank& rank = ranks_[rank_index];
+    const bool has_waited = WaitForMoreRequests(rank, lock);
+    if (is_stopped_) return;
+    std::deque<QueuedRequests>& queue = rank.requests;
+    DropCancelledRequests(rank);
+    if (queue.empty()) {
+      ++free_call_count_;
+      continue;
+    }
+    workspace.rank = &rank;
+    workspace.cancellation_count = cancellation_count_;
+    workspace.connection = &connections_[rank_index];
+    workspace.generation = queue.front().connection_generation;
+    std::vector<Lease> leases;
+    const auto takes_requests = [&](const QueuedRequests& next) {
+      const ExpertRequests& taken = workspace.requests;
+      // The rows that have been taken are copied once, however many batches follow.
+      const std::size_t copied_bytes =
+          next.requests.GetByteCount() + (leases.size() == 1 ? taken.GetByteCount() : 0);
+      return next.connection_generation == workspace.generation &&
+             taken.GetByteCount() < kMaxBatchBytes &&
+             (has_waited || policy_.IsMergeUseful(taken.GetSlots().size(),
+                                                  next.requests.GetSlots().size(), copied_bytes));
+    };
+    do {
+      workspace.requests.Append(std::move(queue.front().requests));
+      leases.push_back(std::move(queue.front().lease));
+      queue.pop_front();
+    } while (!queue.empty() && takes_requests(queue.front()));
+    const std::size_t slot_count = workspace.requests.GetSlots().size();
+    rank.queued_slot_count -= slot_count;
+    if (!queue.empty()) waiting_ranks_.push_back(rank_index);
+    const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
+    fast_batch_count_ += is_slow ? 0 : 1;
+    const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
+    unlock_and_request_thread(is_slow && CanStartCall());
+    const Duration duration = RunExperts(group_.ranks[rank_index], workspace);
+    leases.clear();
+
+    lock.lock();
+    if (workspace.expert_count > 0)
+      policy_.RecordBatch(workspace.expert_count, slot_count, duration);
+    mean_batch_time_ +=
+        (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;
+    connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);
+    // The next call overlaps with the weighting and sending of this one's outputs.
+    unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
+    SendTerms(workspace);
+    workspace.requests = {};
+    lock.lock();
+    fast_batch_count_ -= is_slow ? 0 : 1;
+    std::erase(running_batch_numbers_, batch_number);
+    SendDueReports(lock);
+  }
+}
+
+bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
+  const auto get_wait = [&] {
+    return policy_.GetWait(rank.queued_slot_count, rank.batch_end.remaining_slot_count);
+  };
+  // Another rank can use the call meanwhile.
+  const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
+  Duration wait = get_wait();
+  if (wait == Duration()) return false;
+  rank.is_awaited = true;
+  ++awaited_rank_count_;
+  if (CanStartCall()) connections_.RequestTaskCall();
+  for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
+    const std::size_t slot_count = rank.queued_slot_count;
+    const Duration quiet_period = policy_.GetQuietPeriod(
+        slot_count, rank.batch_end.remaining_slot_count, rank.batch_end.awaits_source);
+    const auto has_requests = [&] {
+      return rank.queued_slot_count != slot_count || has_other_work();
+    };
+    if (!has_requests_.wait_for(lock, quiet_period, has_requests) || has_other_work()) break;
+  }
+  rank.is_awaited = false;
+  --awaited_rank_count_;
+  return true;
+}
+
+Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
+  workspace.expert_count = 0;
+  // Nobody waits for the replies on an earlier connection.
+  workspace.has_replied = workspace.generation != workspace.connection->GetGeneration();
+  if (workspace.has_replied) return {};
+  workspace.requests.GroupRows(group_);
+  const auto slots = workspace.requests.GetSlots();
+  const auto indexes = workspace.requests.GetSlotIndexes();
+  workspace.outputs.resize(
+      std::max(workspace.outputs.size(), slots.size() * group_.settings.hidden_size));
+  workspace.slot_outputs.assign(slots.size(), nullptr);
+  workspace.start_time = Clock::now();
+  for (std::size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
+    const ExpertRequests::Slot& first = slots[indexes[begin]];
+    while (end < indexes.size() && slots[indexes[end]].layer == first.layer &&
+           slots[indexes[end]].dtype == first.dtype) {
+      ++end;
+    }
+    RunLayer(rank, begin, end, workspace);
+  }
+  return Clock::now() - workspace.start_time;
+}
+
+void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace) {
+  const auto slots = workspace.requests.GetSlots();
+  const auto indexes = workspace.requests.GetSlotIndexes().subspan(begin, end - begin);
+  const ExpertRequests::Slot& first = slots[indexes.front()];
+  const int layer = first.layer;
+  const Dtype dtype = ConvertDtype(first.dtype);
+  const int hidden_size = group_.settings.hidden_size;
+  const std::size_t row_bytes = group_.settings.GetRowBytes(dtype);
+  const std::shared_ptr<void>& storage = workspace.requests.GetStorage();
+  const auto rows = std::as_bytes(std::span(first.row, indexes.size() * row_bytes));
+  const std::span output(&workspace.outputs[begin * hidden_size], indexes.size() * hidden_size);
+  workspace.experts.clear();
+  workspace.row_counts.clear();
+  for (const std::uint32_t index : indexes) {
+    if (workspace.experts.empty() || slots[index].expert != workspace.experts.back()) {
+      workspace.experts.push_back(slots[index].expert);
+      workspace.row_counts.push_back(0);
+    }
+    ++workspace.row_counts.back();
+  }
+  workspace.expert_count += workspace.experts.size();
+  const auto accept_rows = [&](std::span<const std::uint16_t> source, std::size_t first_row,
+                               std::size_t row_count) {
+    for (std::size_t row = first_row; row < first_row + row_count; ++row) {
+      workspace.slot_outputs[indexes[row]] =
+          reinterpret_cast<const std::uint8_t*>(&source[row * hidden_size]);
+    }
+  };
+  if (grouped_function_) {
+    const auto send_output = [&](std::span<const std::uint16_t> own_output) {
+      Require(own_output.size() == output.size(), "the output has {} elements; expected {}",
+              own_output.size(), output.size());
+      if (indexes.size() < slots.size()) {
+        std::memcpy(output.data(), own_output.data(), output.size_bytes());  // Other layers follow.
+      } else {
+        accept_rows(own_output, 0, indexes.size());
+        SendTerms(workspace);
+      }
+    };
+    const GroupedExpertBatch batch{
+        rank,    layer, workspace.experts, workspace.row_counts,  indexes.size(), rows, output,
+        storage, dtype, hidden_size,       std::cref(send_output)};
+    const auto describe = [&] {
+      return fmt::format("the experts of layer {} failed on rank {}", layer, rank);
+    };
+    if (calls_.Run([&] { grouped_function_(batch); }, describe).empty())
+      accept_rows(output, 0, indexes.size());
+    return;
+  }
+  std::size_t first_row = 0;
+  for (std::size_t index = 0; index < workspace.experts.size(); ++index) {
+    if (IsCancelled(workspace)) {
+      workspace.expert_count = 0;  // The batch's duration says nothing.
+      return;
+    }
+    const std::size_t row_count = workspace.row_counts[index];
+    const ExpertBatch batch{rank,
+                            layer,
+                            workspace.experts[index],
+                            row_count,
+                            rows.subspan(first_row * row_bytes, row_count * row_bytes),
+                            output.subspan(first_row * hidden_size, row_count * hidden_size),
+                            storage,
+                            dtype,
+                            hidden_size};
+    const auto describe = [&] {
+      return fmt::format("expert {} of layer {} failed on rank {}", batch.expert, layer, rank);
+    };
+    if (calls_.Run([&] { expert_function_(batch); }, describe).empty())
+      accept_rows(output, first_row, row_count);
+    first_row += row_count;
+  }
+}
+
+void ExpertService::SendTerms(Workspace& workspace) const {
+  if (std::exchange(workspace.has_replied, true)) return;
+  std::span requests = workspace.requests.GetRequests();
+  std::span slots = workspace.requests.GetSlots();
+  std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
+  const Duration row_time =
+      (Clock::now() - workspace.start_time) / std::max<std::ptrdiff_t>(1, std::ssize(slots));
+  const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
+  const int hidden_size = group_.settings.hidden_size;
+  const std::size_t term_bytes = std::size_t{2} * hidden_size;
+  const auto append_replies = [&](MessageStream& stream) {
+    for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
+         requests = requests.subspan(1)) {
+      const auto [request_id, slot_count] = requests.front();
+      ExpertReply reply{.request_id = request_id, .row_nanoseconds = row_nanoseconds};
+      for (std::size_t slot = 0; slot < slot_count; ++slot) {
+        if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
+      }
+      const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_count;
+      stream.AppendHeader(reply, term_count * term_bytes);
+      for (std::size_t slot = 0; slot < term_count; ++slot) {
+        ComputeTerm(slots[slot].weight, outputs[slot], hidden_size, stream.AppendSpace(term_bytes));
+      }
+      slots = slots.subspan(slot_count);
+      outputs = outputs.subspan(slot_count);
+      byte_count += term_count * term_bytes;
+    }
+  };
+  while (!requests.empty() &&
+         workspace.connection->WriteReplies(workspace.generation, append_replies)) {
+  }
+}
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+#include "client/library/adaptive_mutex.h"
+#include "client/library/batch_wait_policy.h"
+#include "client/library/connection_pool.h"
+#include "client/library/worker_calls.h"
+
+namespace hulmesh::internal {
+
+// Answers ExpertRequests with the caller's function, on the threads of the connection pool. A
+// thread takes all requests that wait for a rank when it may call, so batches grow when the experts
+// are slow, and it waits for more if that saves time. Thread-safe.
+class ExpertService {
+ public:
+  // The references must outlive the service. The pool starts later and stops earlier.
+  ExpertService(const GroupDescription& group, const ClientOptions& options,
+                ConnectionPool& connections, WorkerCalls& calls);
+
+  void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                   ExpertRequests requests, const ExpertBatchEnd& batch_end);
+  // Skips the batches that consist only of cancelled requests, even between two of their experts.
+  void CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                      const RangeSet& request_ids);
+  // Sends an ExpertCallsEnded once the running expert calls of all ranks have returned.
+  void ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation);
+  // The result is ready when no expert call is left for the rank's requests so far.
+  [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
+  // Drops the requests that wait, and later ones.
+  void Stop();
+
+ private:
+  struct Workspace;
+  // Its destruction breaks the promise, which makes the future of a barrier ready.
+  using Lease = std::shared_ptr<std::promise<void>>;
+  struct QueuedRequests {
+    std::uint64_t connection_generation = 0;  // A reply is valid only on that connection.
+    ExpertRequests requests;
+    Lease lease;
+  };
+
+  struct Rank {
+    std::deque<QueuedRequests> requests;
+    std::size_t queued_slot_count = 0;
+    Lease lease;
+    ExpertBatchEnd batch_end;  // The latest one.
+    RangeSet cancelled_ids;
+    std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
+    bool is_awaited = false;                 // A thread waits for more of its requests.
+  };
+
+  struct PendingReport {
+    std::size_t rank_index = 0;
+    std::uint64_t connection_generation = 0;
+    std::uint64_t end_batch_number = 0;  // It waits for the earlier batches.
+  };
+
+  // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
+  void ServeRequests(const std::stop_token& stop, bool may_block);
+  // Returns whether more were worth waiting for.
+  bool WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool CanStartCall() const {
+    return !waiting_ranks_.empty() && free_call_count_ > 0;
+  }
+  [[nodiscard]] static bool IsCancelled(const Rank& rank, std::uint64_t connection_generation,
+                                        const ExpertRequests& requests);
+  // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
+  [[nodiscard]] bool IsCancelled(Workspace& workspace);
+  static void DropCancelledRequests(Rank& rank);
+  // Releases `lock` while it sends.
+  void SendDueReports(std::unique_lock<std::mutex>& lock);
+  // Starts the calls that wait behind one that was expected to be fast.
+  void RunWatchdog(const std::stop_token& stop);
+  // Returns how long the calls took.
+  Duration RunExperts(int rank, Workspace& workspace);
+  // Answers the requests of `workspace` that have no reply yet.
+  void SendTerms(Workspace& workspace) const;
+  // Runs the rows [begin, end) of `workspace`, which have one layer and dtype.
+  void RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace);
+
+  const GroupDescription& group_;
+  const ExpertFunction expert_function_;
+  const GroupedExpertFunction grouped_function_;
+  ConnectionPool& connections_;
+  WorkerCalls& calls_;
+
+  // No thread is woken while this is held: it could preempt the holder, and stall all ranks.
+  AdaptiveMutex mutex_;
+  std::vector<Rank> ranks_;
+  std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  std::uint64_t batch_count_ = 0;
+  std::vector<std::uint64_t> running_batch_numbers_;  // Ascending.
+  std::deque<PendingReport> pending_reports_;
+  BatchWaitPolicy policy_;
+  Duration mean_batch_time_{};        // Decaying.
+  std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.
+  std::size_t awaited_rank_count_ = 0;
+  std::condition_variable has_requests_;
+  std::size_t free_call_count_ = 0;
+  std::atomic<std::uint64_t> cancellation_count_ = 0;
+  bool is_stopped_ = false;
+  std::jthread watchdog_;
+};
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "client/library/memory_pool.h"
+#include "client/protocol/session_host.h"
+#include "hulmesh/client.h"
+#include "io/state_directory.h"
+
+namespace hulmesh::internal {
+
+// What all parts of a client share. It does not change.
+struct GroupDescription {
+  ClusterSettings settings;
+  std::vector<int> ranks;
+  SessionOptions session;
+  std::shared_ptr<MemoryPool> memory_pool = std::make_shared<MemoryPool>();
+};
+
+// Throws InvalidArgument if `options` contradict each other or the cluster.
+[[nodiscard]] GroupDescription DescribeGroup(const StateDirectory& state_directory,
+                                             const ClientOptions& options);
+
+[[nodiscard]] inline Dtype ConvertDtype(DispatchDtype dtype) {
+  return dtype == DispatchDtype::kFp8 ? Dtype::kFp8 : Dtype::kBf16;
+}
+[[nodiscard]] inline DispatchDtype ConvertDtype(Dtype dtype) {
+  return dtype == Dtype::kFp8 ? DispatchDtype::kFp8 : DispatchDtype::kBf16;
+}
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "client/library/fork_guard.h"
+#include "io/shared_stream.h"
+#include "protocol/client_messages.h"
+
+namespace hulmesh::internal {
+
+// Why a stream is read.
+enum class ReadCause : std::uint8_t {
+  kPolling,  // The shared memory has input. The node sends no wake-ups while the client polls.
+  kWakeup,   // The socket has received something.
+  kHangup,   // The node may have closed the socket.
+};
+
+// Non-blocking I/O of client messages through memory that is shared with the node. Not thread-safe.
+class MessageStream {
+ public:
+  // Throws IoError.
+  MessageStream(FileDescriptor socket, std::size_t ring_bytes)
+      : socket_(std::move(socket)), shared_(SharedStream::Offer(socket_.Get(), ring_bytes)) {}
+
+  [[nodiscard]] int GetDescriptor() const { return socket_.Get(); }
+  [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
+  // Turns the node's wake-ups on or off, and returns whether there is input.
+  [[nodiscard]] bool CheckInput(bool needs_wakeups);
+  void SetComputing(bool is_computing) { shared_.SetComputing(is_computing); }
+  [[nodiscard]] PollingLayout GetPollingHint() const { return shared_.GetPollingHint(); }
+
+  // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.
+  void Append(ByteView bytes);
+  // The same without that copy: `bytes` must stay valid until they are written or copied.
+  void AppendBorrowed(ByteView bytes);
+  // Copies the oldest borrowed bytes, until it has `max_byte_count`. Returns whether none is left.
+  bool CopyBorrowedBytes(std::size_t max_byte_count);
+  // CopyMarkedBytes copies those of the present output, and none that are appended later.
+  void MarkOutput() { marked_segment_count_ = output_.size(); }
+  void CopyMarkedBytes();
+  // Appends `byte_count` bytes, which the caller fills in before its next call.
+  [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
+  // Appends `message`, whose last field is an empty ByteView, as if that field had `payload_bytes`.
+  // The caller appends those bytes next.
+  template <typename Message>
+  void AppendHeader(const Message& message, std::size_t payload_bytes) {
+    header_.clear();
+    AppendClientMessage(message, header_);
+    const std::size_t size_offset = header_.size() - sizeof(std::uint32_t);
+    StoreUnaligned(header_.data(), static_cast<std::uint32_t>(size_offset + payload_bytes));
+    StoreUnaligned(&header_[size_offset], static_cast<std::uint32_t>(payload_bytes));
+    Append(header_);
+  }
+  // Lets the node read the output. If some is left, the socket becomes readable when there is
+  // space.
+  void Flush();
+  // Passes whole messages to `handler`, together with their encoding. The views are valid until the
+  // next call of `release_views` returns. Throws IoError after the last message of the stream, or
+  // CorruptData. Must be called whenever the socket receives something.
+  using Handler = std::function<void(const ClientMessageView& message, ByteView encoded)>;
+  void Receive(ReadCause cause, const Handler& handler, const std::function<void()>& release_views);
+
+ private:
+  // Returns false at the end of the stream.
+  [[nodiscard]] bool ReadSocket(bool may_have_hung_up, const SharedStream::Consumer& consume);
+
+  struct Segment {
+    void CopyIfBorrowed();
+
+    Bytes owned;
+    ByteView unwritten;  // Points into `owned`, unless that is empty.
+  };
+
+  FileDescriptor socket_;
+  ForkGuard fork_guard_{socket_.Get()};
+  std::uint64_t receive_count_ = 0;
+  SharedStream shared_;
+  Bytes header_;
+  std::deque<Segment> output_;  // What waits for space.
+  // Both at the front of `output_`.
+  std::size_t owned_segment_count_ = 0;
+  std::size_t marked_segment_count_ = 0;
+};
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,42 @@
+#include "client/library/message_stream.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+namespace hulmesh::internal {
+namespace {
+
+TEST(MessageStreamTest, CopiesBorrowedBytesInBoundedParts) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  const FileDescriptor node_socket(sockets[1]);
+  MessageStream stream(FileDescriptor{sockets[0]}, SharedStream::kMinRingBytes);
+  const std::unique_ptr<SharedStream> node = SharedStream::Accept(node_socket.Get());
+  Bytes expected(SharedStream::kMinRingBytes, 0);
+  stream.Append(expected);
+  Bytes borrowed(400, 1);
+  for (std::size_t offset = 0; offset < borrowed.size(); offset += 100) {
+    stream.AppendBorrowed(ByteView(borrowed).subspan(offset, 100));
+    if (offset == 0) stream.MarkOutput();
+  }
+  // Each part shows the value that it had when it was copied.
+  stream.CopyMarkedBytes();
+  std::ranges::fill(borrowed, 2);
+  EXPECT_FALSE(stream.CopyBorrowedBytes(200));
+  std::ranges::fill(borrowed, 3);
+  EXPECT_TRUE(stream.CopyBorrowedBytes(200));
+  std::ranges::fill(borrowed, 4);
+  for (const std::uint8_t value : {1, 2, 2, 3}) expected.insert(expected.end(), 100, value);
+  Bytes received;
+  while (received.size() < expected.size()) {
+    stream.Flush();
+    std::ignore = node->Receive([&](ByteView bytes) {
+      received.insert(received.end(), bytes.begin(), bytes.end());
+      return bytes.size();
+    });
+  }
+  EXPECT_EQ(received, expected);
+}
+
+}  // namespace
+}  // namespace hulmesh::internal

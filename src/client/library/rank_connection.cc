@@ -1,0 +1,365 @@
+#include "client/library/rank_connection.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "io/unix_socket.h"
+
+namespace hulmesh::internal {
+namespace {
+
+// The node copies one message while the client writes the next.
+constexpr std::size_t kRowsMessageBytes = 128 << 10;
+// Heartbeats need the lock. A mutex is not fair, so a waiting thread needs time to take it.
+constexpr std::size_t kMaxLockedCopyBytes = 8 << 20;
+constexpr std::chrono::microseconds kLockHandoverTime{100};
+
+// Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
+std::size_t SelectRingBytes(const ClusterSettings& settings) {
+  constexpr std::size_t kClusterRingBytes = 128 << 20;
+  return std::clamp(std::bit_floor(kClusterRingBytes / settings.machine_count),
+                    SharedStream::kMinRingBytes, SharedStream::kMaxRingBytes);
+}
+
+// The result is valid until the thread's next call.
+const ExpertRequest& DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
+  thread_local ExpertRequest request;
+  DecodeInto(body, request);
+  const std::size_t row_bytes = settings.GetRowBytes(ConvertDtype(request.dtype));
+  const bool are_slots_valid = std::ranges::all_of(
+      request.slots, [&](const SlotAssignment& slot) { return slot.slot < settings.top_k; });
+  Require<CorruptData>(
+      request.row.size() == row_bytes && are_slots_valid,
+      "expert request with a row of {} bytes does not fit row_bytes={} or top_k={}",
+      request.row.size(), row_bytes, settings.top_k);
+  return request;
+}
+
+}  // namespace
+
+ExpertReply MakeRefusal(const ExpertRequest& request) {
+  ExpertReply reply{.request_id = request.request_id};
+  for (const SlotAssignment& slot : request.slots) reply.failed_slots |= SlotMask{1} << slot.slot;
+  return reply;
+}
+
+bool RankConnection::Open(const std::filesystem::path& socket_path) {
+  const std::lock_guard lock(mutex_);
+  FileDescriptor socket = ConnectToUnixSocket(socket_path);
+  if (!socket.IsOpen()) return false;
+  stream_.emplace(std::move(socket), SelectRingBytes(group_.settings));
+  ++generation_;
+  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
+  CheckSystemCall(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, stream_->GetDescriptor(), &event),
+                  "watch the socket of connection={}", index_);
+  return true;
+}
+
+void RankConnection::Close() {
+  const std::lock_guard lock(mutex_);
+  ++generation_;
+  if (stream_) CloseSocket();
+}
+
+void RankConnection::CloseSocket() {
+  // A forked child may share the socket, so closing it would not end the registration.
+  epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, stream_->GetDescriptor(), nullptr);
+  stream_.reset();
+  uploads_.clear();
+  downloads_.clear();
+  dispatches_.clear();
+  expert_requests_ = {};
+}
+
+bool RankConnection::CheckInput(bool needs_wakeups) {
+  const std::lock_guard lock(mutex_);
+  return stream_ && stream_->CheckInput(needs_wakeups);
+}
+
+ConnectionEvents RankConnection::HandleEvents(ReadCause cause, bool is_computing) {
+  ConnectionEvents events{.time = Clock::now()};
+  std::vector<RowCount> row_counts;
+  {
+    const std::lock_guard lock(mutex_);
+    events.generation = generation_;
+    if (!stream_) return events;
+    stream_->SetComputing(is_computing);
+    if (!is_computing) events.polling_hint = stream_->GetPollingHint();
+    try {
+      stream_->Receive(
+          cause,
+          [&](const ClientMessageView& message, ByteView encoded) {
+            HandleMessage(message, encoded, events, row_counts);
+          },
+          [&] { CopyRequests(events); });
+      Write();
+    } catch (const std::exception& error) {
+      events.close_error = dynamic_cast<const IoError*>(&error) == nullptr ? error.what() : "";
+      CloseSocket();
+    }
+  }
+  for (const auto& [step, count] : row_counts) step->progress.value().AddRows(count);
+  return events;
+}
+
+void RankConnection::HandleMessage(const ClientMessageView& message, ByteView encoded,
+                                   ConnectionEvents& events, std::vector<RowCount>& row_counts) {
+  switch (message.type) {
+    case ClientMessageType::kResultRow:
+      return HandleResultRow(Decode<ResultRow>(message.body), events, row_counts);
+    case ClientMessageType::kExpertRequest:
+      return HandleExpertRequest(message.body, encoded);
+    case ClientMessageType::kExpertBatchEnd:
+      events.batch_end = Decode<ExpertBatchEnd>(message.body);
+      return;
+    case ClientMessageType::kRequestsCancelled: {
+      const auto cancellation = Decode<RequestsCancelled>(message.body);
+      events.cancelled_request_ids.Merge(cancellation.request_ids);
+      events.timeout_count += cancellation.needs_reply ? 1 : 0;
+      return;
+    }
+    case ClientMessageType::kLoadExperts:
+      events.batch_end.emplace();
+      Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
+                           "unexpected request to load experts");
+      return events.load_requests.push_back(Decode<LoadExperts>(message.body));
+    case ClientMessageType::kDispatchComplete:
+      if (const auto found = dispatches_.find(Decode<DispatchComplete>(message.body).index);
+          found != dispatches_.end()) {
+        found->second.is_complete = true;
+        RefuseIfComplete(found);
+      }
+      [[fallthrough]];
+    default:
+      events.messages.insert(events.messages.end(), encoded.begin(), encoded.end());
+  }
+}
+
+void RankConnection::HandleResultRow(const ResultRow& row, ConnectionEvents& events,
+                                     std::vector<RowCount>& row_counts) {
+  const auto found = std::ranges::find(downloads_, row.index, &AttachedStep::index);
+  if (found == downloads_.end()) return;
+  const StepPointer& step = found->step;
+  RankStep& rank = step->rank_steps[index_];
+  if (!rank.results.AddRow(row.result)) return;
+  if (rank.first_result_row == TimePoint()) rank.first_result_row = events.time;
+  rank.last_result_row = events.time;
+  if (step->progress) {
+    if (row_counts.empty() || row_counts.back().step != step) row_counts.push_back({step});
+    ++row_counts.back().count;
+  }
+  if (rank.results.GetMissingCount() > 0) return;
+  ReplaceUnsentRowsWithZeros(*step);
+  events.completed_steps.push_back(step);
+  downloads_.erase(found);
+}
+
+void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
+  const ExpertRequest& request = DecodeExpertRequest(body, group_.settings);
+  if (!request.is_two_call) {
+    Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
+                         "unexpected request for experts");
+    return expert_requests_.Add(request);
+  }
+  const auto found = dispatches_.find(request.call.index);
+  if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
+  found->second.requests.Append(encoded, *group_.memory_pool);
+  if (!group_.session.client.LoadsOnRequest()) return;
+  std::shared_ptr<ExpertLease>& lease = found->second.lease;
+  if (!lease) {
+    std::erase_if(leases_, [](const auto& other) { return other.expired(); });
+    leases_.push_back(lease = std::make_shared<ExpertLease>());
+  }
+  for (const SlotAssignment& slot : request.slots) lease->insert({request.layer, slot.expert});
+}
+
+bool RankConnection::HasLeasedExpert(const PlacementMap& experts) {
+  const std::lock_guard lock(mutex_);
+  const auto is_listed = [&](const ExpertLease::value_type& entry) {
+    return entry.first < experts.size() &&
+           std::ranges::binary_search(experts[entry.first], entry.second);
+  };
+  return std::ranges::any_of(leases_, [&](const std::weak_ptr<const ExpertLease>& pointer) {
+    const std::shared_ptr<const ExpertLease> lease = pointer.lock();
+    return lease && std::ranges::any_of(*lease, is_listed);
+  });
+}
+
+void RankConnection::CopyRequests(ConnectionEvents& events) {
+  if (!events.batch_end) return expert_requests_.CopyBorrowedRows(group_);
+  expert_requests_.GroupRows(group_);
+  events.expert_requests.Append(std::exchange(expert_requests_, {}));
+}
+
+void RankConnection::RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch) {
+  if (!dispatch->second.is_complete || !dispatch->second.is_refused) return;
+  dispatch->second.requests.ForEach([&](const ClientMessageView& message) {
+    stream_->Append(EncodeClientMessage(MakeRefusal(Decode<ExpertRequest>(message.body))));
+  });
+  dispatches_.erase(dispatch);
+}
+
+void RankConnection::QueueMessage(ByteView message) {
+  const std::lock_guard lock(mutex_);
+  has_recent_output_ = true;
+  if (stream_) stream_->Append(message);
+}
+
+bool RankConnection::QueueHeartbeat() {
+  const std::lock_guard lock(mutex_);
+  if (!stream_ || std::exchange(has_recent_output_, false) || stream_->HasOutput()) return false;
+  has_recent_output_ = true;
+  stream_->Append(EncodeClientMessage(Heartbeat{}));
+  return true;
+}
+
+bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
+  const std::lock_guard lock(mutex_);
+  if (!stream_) return false;
+  has_recent_output_ = true;
+  if (!submit.rejection.empty()) {
+    stream_->Append(EncodeClientMessage(submit));
+    return false;
+  }
+  RankStep& rank = step->rank_steps[index_];
+  submit.token_count = rank.results.GetOutput().token_count;
+  submit.expert_ids = std::move(rank.expert_ids);
+  submit.weights = std::move(rank.weights);
+  stream_->Append(EncodeClientMessage(submit));
+  rank.expert_ids = std::move(submit.expert_ids);
+  if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
+  if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
+  if (rank.results.GetMissingCount() == 0) {
+    ReplaceUnsentRowsWithZeros(*step);
+    return true;
+  }
+  downloads_.push_back({submit.index, step});
+  return false;
+}
+
+void RankConnection::StartWriting() {
+  const std::lock_guard lock(mutex_);
+  if (stream_) Write();
+}
+
+void RankConnection::Write() {
+  // Rows wait for an empty queue, which bounds the delay of expert replies and the memory that a
+  // paused node ties up.
+  if (uploads_.empty() || stream_->HasOutput()) stream_->Flush();
+  while (!uploads_.empty() && !stream_->HasOutput()) {
+    QueueRows(uploads_.front());
+    stream_->MarkOutput();
+    const RankStep& rank = uploads_.front().step->rank_steps[index_];
+    if (!rank.row_copy.empty()) stream_->CopyMarkedBytes();  // The step may be gone before them.
+    if (rank.rows.empty() && rank.padding_row_count == 0) uploads_.pop_front();
+    stream_->Flush();
+  }
+}
+
+std::size_t RankConnection::GetRowBytes(const ClientStep& step) const {
+  return group_.settings.GetRowBytes(ConvertDtype(step.description.dtype));
+}
+
+void RankConnection::QueueRows(const AttachedStep& upload) {
+  RankStep& rank = upload.step->rank_steps[index_];
+  const std::size_t row_bytes = GetRowBytes(*upload.step);
+  const std::size_t value_bytes = rank.scales.empty() ? row_bytes : group_.settings.hidden_size;
+  const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
+                                           rank.rows.size() / value_bytes + rank.padding_row_count);
+  stream_->AppendHeader(TokenRows{.index = upload.index}, token_count * row_bytes);
+  if (rank.padding_row_count > 0) {
+    rank.padding_row_count -= token_count;
+    std::fill_n(stream_->AppendSpace(token_count * row_bytes), token_count * row_bytes, 0);
+    return;
+  }
+  const auto take_bytes = [](ByteView& bytes, std::size_t count) {
+    return std::exchange(bytes, bytes.subspan(count)).first(count);
+  };
+  if (rank.scales.empty()) {
+    stream_->AppendBorrowed(take_bytes(rank.rows, token_count * row_bytes));
+  } else {
+    for (std::size_t token = 0; token < token_count; ++token) {
+      stream_->AppendBorrowed(take_bytes(rank.rows, value_bytes));
+      stream_->AppendBorrowed(take_bytes(rank.scales, row_bytes - value_bytes));
+    }
+  }
+  if (rank.rows.empty() && rank.row_copy.empty()) rank.upload_end = Clock::now();
+}
+
+void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
+  stream_.value().CopyMarkedBytes();
+  RankStep& rank = step.rank_steps[index_];
+  rank.padding_row_count +=
+      rank.rows.size() / (rank.scales.empty() ? GetRowBytes(step) : group_.settings.hidden_size);
+  rank.rows = rank.scales = {};
+}
+
+void RankConnection::CopyUnsentRows(RankStep& rank) {
+  if (stream_) stream_->CopyMarkedBytes();
+  if (rank.rows.empty() || !rank.row_copy.empty()) return;
+  rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
+  rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
+  rank.rows = ByteView(rank.row_copy).first(rank.rows.size());
+}
+
+void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
+  const std::lock_guard lock(mutex_);
+  if (continues) {
+    CopyUnsentRows(step.rank_steps[index_]);
+    return step.rank_steps[index_].results.ReleaseOutput();
+  }
+  if (stream_) stream_->CopyMarkedBytes();
+  const auto is_step = [&](const AttachedStep& attached) { return attached.step.get() == &step; };
+  std::erase_if(uploads_, is_step);
+  std::erase_if(downloads_, is_step);
+  RankStep& rank = step.rank_steps[index_];
+  rank.rows = rank.scales = {};
+}
+
+RequestBuffer RankConnection::CollectDispatch(CallIndex index) {
+  const std::lock_guard lock(mutex_);
+  auto entry = dispatches_.extract(index);
+  if (!entry) return {generation_};
+  return {generation_, std::move(entry.mapped().requests), std::move(entry.mapped().lease)};
+}
+
+void RankConnection::RefuseDispatch(CallIndex index) {
+  const std::lock_guard lock(mutex_);
+  const auto found = dispatches_.find(index);
+  if (found == dispatches_.end()) return;
+  found->second.is_refused = true;
+  RefuseIfComplete(found);
+}
+
+void RankConnection::SendReplies(std::uint64_t generation, ByteView messages) {
+  WriteReplies(generation, [&](MessageStream& stream) { stream.Append(messages); });
+}
+
+void RankConnection::SendBorrowedReplies(std::uint64_t generation,
+                                         std::span<const ExpertReply> replies) {
+  if (replies.empty()) return;
+  WriteReplies(generation, [&](MessageStream& stream) {
+    for (const ExpertReply& reply : replies) {
+      stream.AppendHeader(ExpertReply{reply.request_id, reply.failed_slots}, reply.terms.size());
+      stream.AppendBorrowed(reply.terms);
+    }
+  });
+}
+
+void RankConnection::CopyBorrowedBytes() {
+  std::unique_lock lock(mutex_);
+  while (stream_ && !stream_->CopyBorrowedBytes(kMaxLockedCopyBytes)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kLockHandoverTime);
+    lock.lock();
+  }
+}
+
+bool RankConnection::HasUnsentMessages() {
+  const std::lock_guard lock(mutex_);
+  return stream_ && stream_->HasOutput();
+}
+
+}  // namespace hulmesh::internal

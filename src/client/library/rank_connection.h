@@ -1,0 +1,135 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "client/library/client_step.h"
+#include "client/library/expert_requests.h"
+#include "client/library/message_stream.h"
+
+namespace hulmesh::internal {
+
+// What one read has to tell others.
+struct ConnectionEvents {
+  std::uint64_t generation = 0;
+  TimePoint time;
+  std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
+  Bytes messages;                            // For the session.
+  ExpertRequests expert_requests;
+  RangeSet cancelled_request_ids;
+  int timeout_count = 0;                    // The cancellations that need a reply.
+  std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
+  std::vector<LoadExperts> load_requests;
+  PollingLayout polling_hint;              // As in SharedStream.
+  std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
+};
+
+// The connection to one node. It uploads the rows of the attached steps in order, and stores their
+// result rows and two-call requests. It never blocks. Thread-safe.
+class RankConnection {
+ public:
+  // `group` and `epoll_descriptor` must outlive the connection.
+  RankConnection(const GroupDescription& group, std::size_t index, int epoll_descriptor)
+      : group_(group), index_(index), epoll_descriptor_(epoll_descriptor) {}
+
+  // Returns false if nothing listens at `socket_path`. Throws IoError.
+  bool Open(const std::filesystem::path& socket_path);
+  void Close();
+  // Changes with each Open and Close.
+  [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
+  [[nodiscard]] std::size_t GetIndex() const { return index_; }
+  // Reads and writes, after an edge-triggered event of the socket or after CheckInput. Passes
+  // `is_computing` on to the node.
+  [[nodiscard]] ConnectionEvents HandleEvents(ReadCause cause, bool is_computing);
+  // As in MessageStream.
+  [[nodiscard]] bool CheckInput(bool needs_wakeups);
+
+  // The calls that queue output leave the writing to StartWriting.
+  void QueueMessage(ByteView message);
+  // Returns false, and queues nothing, if anything was queued since the previous call began.
+  bool QueueHeartbeat();
+  // Returns whether the rank expects no result row.
+  bool QueueSubmit(const StepPointer& step, Submit submit);
+  // Writes messages and rows until the shared memory is full; the node then asks for the rest.
+  void StartWriting();
+  [[nodiscard]] bool HasUnsentMessages();
+
+  // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged.
+  void ReleaseStep(ClientStep& step, bool continues);
+  // Returns the two-call requests of the call `index`. Later ones are refused.
+  [[nodiscard]] RequestBuffer CollectDispatch(CallIndex index);
+  // Refuses them instead, when they are complete.
+  void RefuseDispatch(CallIndex index);
+  // Returns whether the caller has, or will get, a token for one of `experts` (one row per layer).
+  [[nodiscard]] bool HasLeasedExpert(const PlacementMap& experts);
+
+  // Writes `messages`, unless the connection has been replaced since `generation`.
+  void SendReplies(std::uint64_t generation, ByteView messages);
+  // The same for the messages that `append` appends to its MessageStream. Returns whether it was
+  // called.
+  template <typename Append>
+  bool WriteReplies(std::uint64_t generation, const Append& append) {
+    const std::lock_guard lock(mutex_);
+    if (!stream_ || generation != generation_) return false;
+    has_recent_output_ = true;
+    append(*stream_);
+    Write();
+    return true;
+  }
+  // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
+  void SendBorrowedReplies(std::uint64_t generation, std::span<const ExpertReply> replies);
+  void CopyBorrowedBytes();
+
+ private:
+  struct AttachedStep {
+    CallIndex index = 0;
+    StepPointer step;
+  };
+  struct Dispatch {
+    MessageLog requests;
+    std::shared_ptr<ExpertLease> lease;  // Null unless the client drops experts.
+    bool is_complete = false;
+    bool is_refused = false;
+  };
+  struct RowCount {
+    StepPointer step;
+    std::size_t count = 0;
+  };
+
+  void HandleMessage(const ClientMessageView& message, ByteView encoded, ConnectionEvents& events,
+                     std::vector<RowCount>& row_counts);
+  void HandleResultRow(const ResultRow& row, ConnectionEvents& events,
+                       std::vector<RowCount>& row_counts);
+  void HandleExpertRequest(ByteView body, ByteView encoded);
+  // Copies the rows of the requests out of the shared memory.
+  void CopyRequests(ConnectionEvents& events);
+  void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
+  void CopyUnsentRows(RankStep& rank);
+  // For a rank that has all of its results, so that the node does not read its other rows.
+  void ReplaceUnsentRowsWithZeros(ClientStep& step);
+  [[nodiscard]] std::size_t GetRowBytes(const ClientStep& step) const;
+  void CloseSocket();
+  void Write();
+  void QueueRows(const AttachedStep& upload);
+
+  const GroupDescription& group_;
+  const std::size_t index_;
+  const int epoll_descriptor_;
+
+  std::mutex mutex_;
+  std::optional<MessageStream> stream_;
+  std::atomic<std::uint64_t> generation_ = 0;
+  bool has_recent_output_ = false;
+  std::deque<AttachedStep> uploads_;    // Those with unsent rows.
+  std::deque<AttachedStep> downloads_;  // Those with missing result rows.
+  std::map<CallIndex, Dispatch> dispatches_;
+  std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
+  ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
+};
+
+[[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);
+
+}  // namespace hulmesh::internal

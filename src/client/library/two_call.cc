@@ -1,0 +1,195 @@
+#include "client/library/two_call.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/parallel.h"
+#include "client/library/batch_validation.h"
+#include "protocol/term_selection.h"
+
+namespace hulmesh::internal {
+namespace {
+
+// Starting a thread takes about as long as copying this much.
+constexpr std::size_t kMinBytesPerThread = 256 << 10;
+
+// Calls `function` for each rank index, in parallel if the calls copy enough `byte_count` in all.
+void ForEachRank(std::size_t rank_count, std::size_t byte_count,
+                 const std::function<void(std::size_t)>& function) {
+  const auto thread_count = std::min<std::size_t>(rank_count, GetAvailableCpuCount());
+  if (byte_count >= kMinBytesPerThread * thread_count) return RunInParallel(rank_count, function);
+  for (std::size_t index = 0; index < rank_count; ++index) function(index);
+}
+
+// Sets the refusals and the rows of `open_requests`, for `requests` in the order of their tokens. A
+// token has a second request if a slot has moved here, or if its route comes here on two branches.
+void AssignRows(std::span<const ExpertRequest> requests, OpenRequests& open_requests) {
+  SlotMask row_slots = 0;
+  for (std::size_t index = 0, row = 0; index < requests.size(); ++index) {
+    const ExpertRequest& request = requests[index];
+    const SlotMask slots = open_requests.refusals.emplace_back(MakeRefusal(request)).failed_slots;
+    const ExpertRequest& previous = requests[index > 0 ? index - 1 : 0];
+    if (request.source != previous.source || request.token_index != previous.token_index ||
+        (slots & row_slots) != 0) {
+      ++row;
+      row_slots = 0;
+    }
+    row_slots |= slots;
+    open_requests.rows.push_back(row);
+  }
+}
+
+// Refuses the requests of another dtype than `dtype`, unless all have that other one.
+ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype,
+                              const RequestBuffer& buffer, RankConnection& connection,
+                              OpenRequests& open_requests) {
+  const ClusterSettings& settings = group.settings;
+  std::vector<ExpertRequest> requests;
+  buffer.messages.ForEach([&](const ClientMessageView& message) {
+    requests.push_back(Decode<ExpertRequest>(message.body));
+  });
+  if (!requests.empty() &&
+      std::ranges::find(requests, dtype, &ExpertRequest::dtype) == requests.end()) {
+    dtype = requests.front().dtype;
+  }
+  Bytes refusals;
+  std::erase_if(requests, [&](const ExpertRequest& request) {
+    if (request.dtype != dtype) AppendClientMessage(MakeRefusal(request), refusals);
+    return request.dtype != dtype;
+  });
+  if (!refusals.empty()) connection.SendReplies(buffer.connection_generation, refusals);
+  open_requests.connection_generation = buffer.connection_generation;
+  open_requests.lease = buffer.lease;
+  std::sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.source, left.token_index, left.request_id) <
+           std::tie(right.source, right.token_index, right.request_id);
+  });
+  AssignRows(requests, open_requests);
+  const std::size_t row_count = requests.empty() ? 0 : open_requests.rows.back() + 1;
+  const std::size_t top_k = settings.top_k;
+  ReceivedTokens tokens{.row_count = row_count, .dtype = ConvertDtype(dtype)};
+  const std::size_t row_bytes = settings.GetRowBytes(tokens.dtype);
+  tokens.storage = group.memory_pool->Allocate(row_count * row_bytes);
+  auto* const rows = static_cast<std::byte*>(tokens.storage.get());
+  tokens.rows = {rows, row_count * row_bytes};
+  tokens.expert_ids.assign(row_count * top_k, kNoExpert);
+  tokens.weights.resize(row_count * top_k);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const ExpertRequest& request = requests[index];
+    const std::size_t row = open_requests.rows[index];
+    if (row == tokens.source_ranks.size()) {
+      std::memcpy(rows + row * row_bytes, request.row.data(), row_bytes);
+      tokens.source_ranks.push_back(request.source);
+      tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
+    }
+    for (const SlotAssignment& slot : request.slots) {
+      tokens.expert_ids[row * top_k + slot.slot] = slot.expert;
+      tokens.weights[row * top_k + slot.slot] = slot.weight;
+    }
+  }
+  return tokens;
+}
+
+std::size_t CountSlots(std::span<const std::int32_t> expert_ids) {
+  return expert_ids.size() - std::count(expert_ids.begin(), expert_ids.end(), kNoExpert);
+}
+
+// Appends the replies to the requests that share one row, which has `terms`.
+void AppendSplitReplies(std::span<const ExpertReply> refusals, ByteView terms,
+                        std::size_t term_bytes, Bytes& messages) {
+  SlotMask row_slots = 0;
+  for (const ExpertReply& refusal : refusals) row_slots |= refusal.failed_slots;
+  for (const ExpertReply& refusal : refusals) {
+    const Bytes own_terms = SelectTerms(terms, term_bytes, row_slots, refusal.failed_slots);
+    AppendClientMessage(ExpertReply{.request_id = refusal.request_id, .terms = own_terms},
+                        messages);
+  }
+}
+
+}  // namespace
+
+void CollectRequests(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
+                     const std::vector<bool>& is_dispatched) {
+  const std::size_t rank_count = group.ranks.size();
+  std::vector<RequestBuffer> buffers(rank_count);
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < rank_count; ++index) {
+    if (is_dispatched[index]) {
+      buffers[index] = connections[index].CollectDispatch(step.id.value().index);
+      byte_count += buffers[index].messages.GetByteCount();
+    } else if (step.id) {
+      connections[index].RefuseDispatch(step.id->index);
+      connections[index].StartWriting();
+    }
+  }
+  std::vector<ReceivedTokens> received(rank_count);
+  step.open_requests.resize(rank_count);
+  ForEachRank(rank_count, byte_count, [&](std::size_t index) {
+    const RequestBuffer buffer = std::move(buffers[index]);
+    received[index] = DecodeRequests(group, step.description.dtype, buffer, connections[index],
+                                     step.open_requests[index]);
+    received[index].rank = group.ranks[index];
+  });
+  step.received = std::make_shared<std::vector<ReceivedTokens>>(std::move(received));
+}
+
+void SendTerms(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
+               std::span<const ExpertTerms> terms) {
+  const std::vector<ReceivedTokens>& received = *step.received;
+  const std::size_t term_bytes = std::size_t{2} * group.settings.hidden_size;
+  const std::size_t top_k = group.settings.top_k;
+  std::vector<ByteView> rank_terms(received.size());
+  std::size_t total_byte_count = 0;
+  for (const ExpertTerms& entry : terms) {
+    ByteView& bytes = rank_terms[FindRankIndex(group.ranks, entry.rank)];
+    Require(bytes.empty(), "rank {} has more than one entry in terms", entry.rank);
+    bytes = {reinterpret_cast<const std::uint8_t*>(entry.terms.data()), entry.terms.size_bytes()};
+    total_byte_count += bytes.size();
+  }
+  for (std::size_t index = 0; index < received.size(); ++index) {
+    const ReceivedTokens& tokens = received[index];
+    const std::size_t byte_count = rank_terms[index].size();
+    const std::size_t slot_count = CountSlots(tokens.expert_ids);
+    Require(
+        byte_count == tokens.row_count * term_bytes || byte_count == slot_count * term_bytes,
+        "rank {}: terms has {} rows of hidden_size={}; expected {} (one per received row) or {} "
+        "(one per slot)",
+        tokens.rank, static_cast<double>(byte_count) / static_cast<double>(term_bytes),
+        group.settings.hidden_size, tokens.row_count, slot_count);
+  }
+  ForEachRank(received.size(), total_byte_count, [&](std::size_t index) {
+    const std::span expert_ids = received[index].expert_ids;
+    const bool has_term_per_row =
+        rank_terms[index].size() == received[index].row_count * term_bytes;
+    Reader reader(rank_terms[index]);
+    const OpenRequests requests = std::exchange(step.open_requests[index], {});
+    std::vector<ExpertReply> replies;
+    replies.reserve(requests.rows.size());
+    Bytes split_replies;
+    for (std::size_t begin = 0, end = 0; begin < requests.rows.size(); begin = end) {
+      const std::size_t row = requests.rows[begin];
+      while (end < requests.rows.size() && requests.rows[end] == row) ++end;
+      const std::size_t term_count =
+          has_term_per_row ? 1 : CountSlots(expert_ids.subspan(row * top_k, top_k));
+      const ByteView row_terms = reader.TakeBytes(term_count * term_bytes);
+      if (end == begin + 1) {
+        replies.push_back({.request_id = requests.refusals[begin].request_id, .terms = row_terms});
+      } else {
+        AppendSplitReplies(std::span(requests.refusals).subspan(begin, end - begin), row_terms,
+                           term_bytes, split_replies);
+      }
+    }
+    if (!split_replies.empty())
+      connections[index].SendReplies(requests.connection_generation, split_replies);
+    connections[index].SendBorrowedReplies(requests.connection_generation, replies);
+  });
+}
+
+void RefuseRequests(ConnectionPool& connections, ClientStep& step) {
+  for (std::size_t index = 0; index < step.open_requests.size(); ++index) {
+    const OpenRequests requests = std::exchange(step.open_requests[index], {});
+    connections[index].SendBorrowedReplies(requests.connection_generation, requests.refusals);
+  }
+}
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,88 @@
+#include "control/commit/log_recovery.h"
+
+#include "control/commit/history_writer.h"
+#include "control/commit/outcome_archive.h"
+
+namespace hulmesh {
+namespace {
+
+// Each is more than a cluster uses in a year. Step numbers stay below 2^53, and so exact in JSON,
+// for as many recoveries as the epochs allow.
+constexpr StepId kStepGap = 500'000'000'000;
+constexpr LogPosition kPositionGap = 10 * kStepGap;
+constexpr JobId kJobGap = kStepGap;
+constexpr Epoch kEpochGap = 5'000'000;
+// A process draws an odd incarnation, so none takes the recovery's epoch for its own.
+constexpr std::uint64_t kAbsentIncarnation = 2;
+
+// Returns a round number that is more than `gap` above `number`.
+template <typename Number>
+Number SkipNumbers(Number number, Number gap) {
+  return (number / gap + 2) * gap;
+}
+
+Registry MakeRecoveredRegistry(Registry registry) {
+  EpochRecord record = registry.epochs.GetLatestRecord();
+  const std::uint64_t known_step_count = registry.decided_step_count;
+  registry.position = SkipNumbers(registry.position, kPositionGap);
+  registry.decided_step_count = SkipNumbers(known_step_count, kStepGap);
+  registry.jobs.EndAllJobs(SkipNumbers(registry.jobs.GetNextJobId(), kJobGap));
+  registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
+  registry.results.skipped_steps.InsertRange({known_step_count, registry.decided_step_count});
+  // Readers of the archive stop at the expired steps, and so never walk through the gap.
+  registry.retention.PinOutcomes(registry.members, known_step_count);
+  registry.retention.ApplyEntry(
+      {registry.decided_step_count},
+      {registry.position, registry.decided_step_count, registry.serving_milliseconds}, {});
+
+  record.epoch = SkipNumbers(record.epoch, kEpochGap);
+  record.base = {registry.position, registry.decided_step_count};
+  for (MemberRecord& member : record.machines) {
+    if (member.incarnation != 0) member.incarnation = kAbsentIncarnation;
+  }
+  registry.ApplyEntry(record);
+  return registry;
+}
+
+}  // namespace
+
+LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, LogHead head,
+                            UnixMilliseconds now) {
+  Require<Error>(replica.GetRegistry().epochs.GetLatestRecord().epoch != 0,
+                 "the member has no epoch of format version 2 or later");
+  const std::uint64_t known_step_count = head.cursor.decided_step_count;
+  const Registry registry = MakeRecoveredRegistry(replica.GetRegistry());
+  HULMESH_CHECK(registry.decided_step_count % limits.archive_chunk_length == 0,
+                "step={} does not begin a chunk", registry.decided_step_count);
+  head.epoch = registry.epoch;
+  head.cursor = {registry.position, registry.decided_step_count, HashBytes(Encode(head, now))};
+  const Bytes snapshot =
+      EncodeSnapshot({head.cursor.hash, registry, {}, replica.GetStepDurations()});
+  head.first_position = head.snapshot_position = registry.position;
+  head.snapshot_bytes = snapshot.size();
+  head.bytes_since_snapshot = 0;
+
+  LogRecovery recovery{.next_step = registry.decided_step_count};
+  for (std::size_t offset = 0; offset < snapshot.size(); offset += limits.snapshot_part_bytes) {
+    const ByteView part = ByteView(snapshot).subspan(
+        offset, std::min(limits.snapshot_part_bytes, snapshot.size() - offset));
+    recovery.requests.push_back(
+        {.puts = {{MakeSnapshotKey(registry.position, offset), {part.begin(), part.end()}}}});
+  }
+  StoreRequest& request = recovery.requests.emplace_back();
+  AppendIncompleteChunk(limits, replica, request);
+  request.deletions = {MakeKeyRange(KeySpace::kLog, 0, registry.position),
+                       MakeKeyRange(KeySpace::kSnapshot, 0, registry.position)};
+  HistoryWriter history(limits);
+  history.AddEvent(
+      {now, EventKind::kRecovery,
+       fmt::format("etcd was recovered from one member; the outcomes from step {} on are lost, and "
+                   "the next step is {}",
+                   known_step_count, recovery.next_step)},
+      {});
+  history.AppendWrites({}, head, request);
+  request.puts.push_back({kHeadKey, EncodeHead(head)});
+  return recovery;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "control/commit/log_replica.h"
+
+namespace hulmesh {
+
+struct LogRecovery {
+  std::vector<StoreRequest> requests;  // To run in order, while no machine reaches etcd.
+  StepId next_step = 0;
+};
+
+// Continues a log that may have lost its latest entries, from a snapshot in which steps, jobs,
+// epochs and positions have skipped every number that the lost entries can have used. No machine's
+// checkpoint is then ahead of the log. All jobs end, and all machines count as restarted. The known
+// outcomes stay until the holders have identified their copies. `replica` has the log up to `head`.
+// Throws Error if the log has no epoch.
+[[nodiscard]] LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica,
+                                          LogHead head, UnixMilliseconds now);
+
+}  // namespace hulmesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "control/commit/log_replica.h"
+#include "control/commit/store_call.h"
+
+namespace hulmesh {
+
+// Finds outcomes among a replica's recent ones, and otherwise in etcd's archive. A call is located
+// through the chunks' indexes, from the newest one. One response serves all lookups that it can.
+class OutcomeLookup : public OutcomeFinder {
+ public:
+  // The references must outlive the lookup. `now` is the node's clock.
+  OutcomeLookup(const LogLimits& limits, const LogReplica& replica, StoreCall store_call,
+                const Time& now)
+      : limits_(limits), replica_(replica), store_call_(std::move(store_call)), now_(now) {}
+
+  void FindOutcome(const CallId& call, Handler handler) override;
+  void FindOutcome(StepId step, Handler handler) override;
+
+  // Ignores the responses to other requests. Throws CorruptData.
+  void HandleStoreResponse(const StoreResponse& response);
+  void Poll() { store_call_.Poll(now_); }
+  [[nodiscard]] Time GetNextDeadline() const { return store_call_.GetNextDeadline(); }
+
+ private:
+  struct Lookup {
+    Handler handler;
+    std::optional<CallId> call;
+    StepId step = 0;                     // If there is no `call`.
+    std::optional<std::uint64_t> chunk;  // That has the outcome, if any has.
+    // While there is no `chunk`: the indexes to read next.
+    std::uint64_t begin_chunk = 0;
+    std::uint64_t end_chunk = 0;
+  };
+
+  void SelectIndexPage(Lookup& lookup, std::uint64_t end_chunk, std::uint64_t chunk_count) const;
+  void StartNextRequest();
+  void HandleIndexPage(const std::vector<KeyValue>& indexes);
+  void HandleChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes);
+
+  const LogLimits& limits_;
+  const LogReplica& replica_;
+  StoreCall store_call_;
+  const Time& now_;
+  std::list<Lookup> lookups_;  // The request in flight is that of the first.
+};
+
+}  // namespace hulmesh

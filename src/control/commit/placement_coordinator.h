@@ -1,0 +1,100 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <vector>
+
+#include "control/commit/log_limits.h"
+#include "control/registry/registry.h"
+#include "protocol/client_messages.h"
+#include "protocol/control_messages.h"
+
+namespace hulmesh {
+
+// Part of the error of a change that would take an expert's last serving host.
+inline constexpr const char* kLostHostErrorText = "which do not serve";
+
+// The root's decisions on the placement: it takes one request at a time through its phases, and
+// continues a change that an earlier root has begun. Every answer is a recorded one.
+class PlacementCoordinator {
+ public:
+  struct Reply {
+    Requester requester;
+    RequestReply message;
+  };
+
+  // The references must outlive the coordinator.
+  PlacementCoordinator(const ClusterConfig& config, const LogLimits& limits,
+                       const Registry& registry)
+      : config_(config), limits_(limits), registry_(registry) {}
+
+  void AddRequest(const Requester& requester, ApplyPlacementRequest request, Time now);
+  // Takes another request that changes nothing, and answers it like one for the current placement:
+  // once the log has `unique_id`. An evicted root, whose state is outdated, cannot record that.
+  void AddConfirmation(const Requester& requester, std::uint64_t request_id,
+                       std::uint64_t unique_id);
+  [[nodiscard]] bool HasUnproposedConfirmations() const {
+    return !unproposed_confirmations_.empty();
+  }
+  // The requesters repeat their requests in the next epoch.
+  void HandleEpochEnd() {
+    requests_.clear();
+    unproposed_confirmations_.clear();
+    lost_host_time_ = kNever;
+  }
+
+  // In both methods, `progress` is the report of all members on the placement's latest change, or
+  // nullptr if it has not reached all of them.
+  //
+  // Appends the entries that are due. The registry has applied all entries before `entries`.
+  void AppendEntries(const SubtreeReport* progress, Time now, std::vector<LogEntry>& entries);
+  // Removes the requests that have ended, and returns their replies.
+  [[nodiscard]] std::vector<Reply> TakeReplies(const SubtreeReport* progress);
+  // Returns the time at which AppendEntries has an entry without further input.
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Request {
+    Requester requester;
+    ApplyPlacementRequest message;
+    std::uint64_t reply_id = message.request_id;
+    MachineSet failed_hosts;
+    bool has_outdated_replicas = false;
+  };
+
+  void AbandonOutdatedRequests(std::vector<LogEntry>& entries);
+  void RecordFailedHosts(const MachineRanges& hosts, bool has_outdated_replicas = false);
+  void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
+                           Time now, std::vector<LogEntry>& entries);
+  // Switches to a placement that all workers have prepared, unless an expert would lose its last
+  // host with a worker of some model.
+  void FinishPreparation(Time deadline, Time now, std::vector<LogEntry>& entries);
+  // Abandons a computed placement instead if RejectMissingWeights returns an error.
+  void ProposeSwitch(std::vector<LogEntry>& entries);
+  // Returns an error if an attached worker without a callback lacks one of its prepared experts.
+  [[nodiscard]] std::string RejectMissingWeights();
+  // Returns an error if an attached worker would get a replica of an expert whose host has declared
+  // WeightState::kModified. That host rejects the placement itself only if it is available.
+  // On `protected_hosts`, a detached worker that may return counts as modified.
+  [[nodiscard]] std::string RejectOutdatedReplicas(const MachineSet& protected_hosts);
+  // Returns DescribeLostHost of the first model for which that is not empty.
+  [[nodiscard]] std::string DescribeLostService(bool is_computed) const;
+  // Returns an empty string if no served expert has only unserving hosts in the prepared placement,
+  // one of which is among `failed_hosts`.
+  [[nodiscard]] std::string DescribeLostHost(const MachineSet& serving_hosts,
+                                             const MachineSet& failed_hosts) const;
+  void BeginChange(const ApplyPlacementRequest& request, const ClientDescription* fixed_client,
+                   std::vector<LogEntry>& entries) const;
+  // Throws InvalidArgument if a worker cannot hold the current and the new experts together.
+  void CheckSpareSlots(const Placement& placement) const;
+
+  const ClusterConfig& config_;
+  const LogLimits& limits_;
+  const Registry& registry_;
+  std::list<Request> requests_;
+  Time lost_host_time_ = kNever;  // Since when FinishPreparation has waited.
+  std::vector<std::uint64_t> unproposed_confirmations_;
+  std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
+};
+
+}  // namespace hulmesh

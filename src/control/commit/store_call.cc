@@ -1,0 +1,39 @@
+#include "control/commit/store_call.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+// A large transaction needs longer, and repeating it early would slow etcd down further.
+constexpr Duration kRetryIntervalPerByte = std::chrono::nanoseconds(200);
+
+}  // namespace
+
+void StoreCall::Start(StoreRequest request, Time now) {
+  request_ = std::move(request);
+  first_attempt_id_ = next_request_id_;
+  start_time_ = now;
+  retry_time_ = now;
+  Poll(now);
+}
+
+bool StoreCall::AcceptResponse(const StoreResponse& response) {
+  if (!request_ || response.request_id < first_attempt_id_ ||
+      response.request_id >= next_request_id_ || response.status == StoreStatus::kUnknown) {
+    return false;
+  }
+  request_.reset();
+  return true;
+}
+
+void StoreCall::Poll(Time now) {
+  if (!request_ || now < retry_time_) return;
+  retry_time_ = now + kRetryInterval;
+  for (const KeyValue& put : request_->puts) {
+    retry_time_ += std::ssize(put.value) * kRetryIntervalPerByte;
+  }
+  request_->request_id = next_request_id_++;
+  send_request_(*request_);
+}
+
+}  // namespace hulmesh

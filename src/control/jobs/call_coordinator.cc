@@ -1,0 +1,456 @@
+#include "control/jobs/call_coordinator.h"
+
+#include "base/text.h"
+#include "control/jobs/wait_diagnosis.h"
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+// Of a step in which ranks wait for the others to finish their work, so that it is never stuck.
+constexpr std::uint64_t kOpenEndedLabel = std::uint64_t{1} << 63;
+
+// A live client may be about to submit a call that no machine has, such as one behind its window.
+constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
+
+using ClientsByModel = std::map<std::string, const ClientDescription*>;
+
+// Returns one connected client for each model id that the job's own clients name or serve.
+ClientsByModel ListOwnModels(const Job& job) {
+  ClientsByModel models;
+  for (const JobRank& rank : job.ranks) {
+    if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
+    const ClientDescription& client = job.FindClient(rank.client)->description;
+    if (client.HasModel()) models.emplace(client.model_id, &client);
+  }
+  return models;
+}
+
+ClientsByModel ListWorkerModels(const WorkerTable& workers) {
+  ClientsByModel models;
+  for (const MachineId machine : workers.GetAttachedMachines().ToVector()) {
+    const ClientDescription& client = workers.GetWorker(machine).client;
+    models.emplace(client.model_id, &client);
+  }
+  return models;
+}
+
+// While no worker is attached, the next one most likely has the model of the one that left last.
+std::string FindLatestModel(const WorkerTable& workers, int machine_count) {
+  const WorkerRecord* latest = &workers.GetWorker(0);
+  for (int machine = 1; machine < machine_count; ++machine) {
+    const WorkerRecord& worker = workers.GetWorker(machine);
+    if (worker.detach_position > latest->detach_position) latest = &worker;
+  }
+  return latest->client.model_id;
+}
+
+// True if an active client has no rank in the job's next call, since its ranks have returned one by
+// one, for later calls. The job must not start without it, or it would miss the restart.
+bool HasAbsentClient(const Job& job) {
+  std::set<ClientId> clients;
+  for (const JobRank& rank : job.ranks) {
+    if (rank.status == RankStatus::kActive && !rank.IsInCall(job.next_index))
+      clients.insert(rank.client);
+  }
+  for (const JobRank& rank : job.ranks) {
+    if (rank.IsInCall(job.next_index)) clients.erase(rank.client);
+  }
+  return !clients.empty();
+}
+
+std::string DescribeModel(const ClientDescription& client) {
+  return client.model_id.empty()
+             ? fmt::format("{} has no model_id", client.process)
+             : fmt::format("{} has model_id='{}'", client.process, client.model_id);
+}
+
+}  // namespace
+
+CallCoordinator::CallCoordinator(const ClusterConfig& config, LogProposal& proposal,
+                                 JobOutbox& outbox, const Time& now)
+    : config_(config), proposal_(proposal), outbox_(outbox), now_(now) {
+  for (const Job& job : proposal.GetState().jobs.GetJobs()) changed_jobs_.insert(job.id);
+}
+
+CallCoordinator::JobReports& CallCoordinator::GetReports(const Job& job) {
+  JobReports& reports = reports_[job.id];
+  if (reports.version != job.version) reports = {job.version};
+  reports.calls.erase(reports.calls.begin(), reports.calls.lower_bound(job.next_index));
+  return reports;
+}
+
+CallCoordinator::PendingCall* CallCoordinator::FindCall(const CallId& call, std::uint32_t version) {
+  const Job* job = proposal_.GetState().jobs.FindJob(call.job);
+  if (job == nullptr || job->version != version || call.index < job->next_index) return nullptr;
+  changed_jobs_.insert(call.job);
+  return &GetReports(*job).calls[call.index];
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& report) {
+  PendingCall* call = FindCall(report.call, report.version);
+  if (call == nullptr) return;
+  if (report.shape) call->layer = report.shape->layer;
+  reports_.at(report.call.job).has_dispatch |= report.shape && report.shape->is_two_call;
+  if (report.kind == ReportKind::kSubmitted) {
+    call->submitted = report;
+    call->submission_time = now_;
+  } else if (report.kind == ReportKind::kFinished) {
+    call->finished = report;
+    call->finish_time = now_;
+  } else if (!call->failure) {
+    outbox_.to_members.emplace_back(DispatchBarrier{report.call});
+  }
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const CommitRequest& request) {
+  if (FindCall(request.call, request.version) == nullptr) return;
+  JobReports& reports = reports_.at(request.call.job);
+  if (request.call.index < reports.synced_end_index) return;
+  const bool is_first =
+      reports.synced_end_index <= std::max(reports.due_end_index, reports.calls.begin()->first);
+  if (is_first) reports.sync_request_time = now_;
+  reports.synced_end_index = request.call.index + 1;
+  outbox_.to_members.emplace_back(SyncRequest{request.call});
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const FailureRequest& request) {
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  call->follows_open_dispatch |= request.follows_open_dispatch;
+  if (call->failure) return;
+  call->layer = request.layer;
+  call->failure = request.failure;
+  call->failure->message = TruncateText(request.failure.message, kMaxTextBytes);
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const UnnoticedCall& request) {
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  call->unnoticed_label = request.label;
+  const Job& job = *proposal_.GetState().jobs.FindJob(request.call.job);
+  CallIndex& end_index = GetReports(job).unnoticed_end_index;
+  end_index =
+      std::max(end_index, std::min(request.call.index, job.next_index + kMaxOpenCallCount) + 1);
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const InquiryRequest& request) {
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  call->first_submission_time = std::min(
+      call->first_submission_time, now_ - std::chrono::milliseconds(request.age_milliseconds));
+  if (request.reason == InquiryReason::kSlow) {
+    if (now_ < call->next_slow_inquiry_time) return;
+    call->next_slow_inquiry_time = now_ + kSlowCallInterval / 2;
+  }
+  if (!call->inquiry || request.reason > call->inquiry->reason) {
+    call->inquiry = {request.reason};
+    outbox_.to_members.emplace_back(Inquiry{request.call, request.version});
+  }
+
+  call->inquiry->deadline = std::min(call->inquiry->deadline,
+                                     now_ + std::chrono::microseconds(request.wait_microseconds));
+}
+
+void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progress) {
+  PendingCall* call = FindCall(progress.call, progress.version);
+  if (call == nullptr || !call->inquiry) return;
+  call->inquiry->answers[sender] = progress;
+  if (progress.shape) call->layer = progress.shape->layer;
+}
+
+void CallCoordinator::ProposeEntries(std::set<JobId> changed_jobs) {
+  if (commit_start_time_ != kNever)
+    commit_duration_ = now_ - std::exchange(commit_start_time_, kNever);
+  committing_calls_.clear();
+  changed_jobs.merge(changed_jobs_);
+  changed_jobs_.clear();
+  for (const auto& [job, deadline] : std::exchange(deadlines_, {})) changed_jobs.insert(job);
+  const JobTable& jobs = proposal_.GetState().jobs;
+  for (const JobId id : changed_jobs) {
+    while (jobs.FindJob(id) != nullptr && ProposeNextEntry(*jobs.FindJob(id))) continue;
+    if (jobs.FindJob(id) == nullptr) reports_.erase(id);
+  }
+}
+
+bool CallCoordinator::ProposeNextEntry(const Job& job) {
+  if (!job.is_superseded && !job.HasLiveClient() && job.HasNewcomer()) {
+    proposal_.AddEntry(JobCreated{proposal_.GetState().jobs.GetNextJobId(), job.group,
+                                  MachineRanges(job.GetWorld())});
+    return true;
+  }
+  JobReports& reports = GetReports(job);
+  if (std::exchange(reports.has_dispatch, false) &&
+      !proposal_.GetState().jobs.HasDispatched(job.id)) {
+    proposal_.AddEntry(JobDispatched{job.id});
+    return true;
+  }
+  PendingCall& call = reports.calls[job.next_index];
+  // A joiner starts after every call that it or its node has used.
+  const bool is_used_by_joiner = job.next_index < job.used_end_index && job.HasAnnouncedJoin();
+  if (!job.is_running && job.failure &&
+      (job.next_index < reports.unnoticed_end_index || is_used_by_joiner || HasAbsentClient(job))) {
+    return ProposeFailure(job, call.layer, job.failure->failure, true);
+  }
+  if (const Failure* rejection = job.FindRejection(job.next_index)) {
+    // A dispatch behind a rejected call is rejected with the same failure.
+    const bool is_consequence =
+        !job.is_running && job.failure && job.failure->failure == *rejection;
+    return ProposeFailure(job, call.layer, *rejection, is_consequence);
+  }
+  // A process that is both rank and worker fails one step, although that had begun before its join.
+  if (call.failure && call.failure->code == FailureCode::kOwnerChange && job.HasUnannouncedJoin())
+    return ProposeFailure(job, call.layer, job.MakeJoinFailure(), false);
+  if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
+  if (call.finished && job.is_running)
+    return !DelayCommit(job) && ProposeCommit(job, *call.finished, call.finish_time);
+  if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
+  if (call.inquiry && ProposeInquiryResult(job, call)) return true;
+  return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
+}
+
+bool CallCoordinator::DelayCommit(const Job& job) {
+  JobReports& reports = GetReports(job);
+  if (job.next_index < reports.due_end_index) return false;
+  Time deadline = reports.calls.at(job.next_index).finish_time + kMaxCommitDelay;
+  bool is_due = false;
+  if (job.next_index < reports.synced_end_index) {
+    // The rest of the awaited calls would wait for this commit, so it waits as long for them.
+    deadline = std::min(deadline, reports.sync_request_time + commit_duration_);
+    is_due = reports.calls[reports.synced_end_index - 1].finished.has_value();
+  }
+  is_due |= now_ >= deadline;
+  CallIndex end_index = job.next_index;
+  for (const auto& [index, call] : reports.calls) {
+    const bool is_urgent =
+        call.failure || call.inquiry || (call.finished && !call.finished->allows_delay);
+    is_due |= is_urgent;
+    if (is_urgent || call.finished) end_index = index + 1;
+  }
+  if (is_due) {
+    reports.due_end_index = end_index;
+  } else {
+    ScheduleJob(job.id, deadline);
+  }
+  return !is_due;
+}
+
+bool CallCoordinator::ProposeWithoutRanks(const Job& job) {
+  const auto is_in_next_call = [&](const JobRank& rank) { return rank.IsInCall(job.next_index); };
+  if (std::ranges::any_of(job.ranks, is_in_next_call)) return false;
+  const bool has_active_rank = !job.GetRanks(RankStatus::kActive).IsEmpty();
+  if (!has_active_rank && job.HasLiveClient() && job.HasUnannouncedJoin()) {
+    return ProposeFailure(job, 0, job.MakeJoinFailure(), false);
+  }
+  if (has_active_rank || job.next_index < job.used_end_index) {
+    return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"},
+                          false);
+  }
+  if (!job.is_running && job.HasAnnouncedJoin()) return ProposeStart(job, {});
+  if (!job.IsIdle() ||
+      !(job.is_superseded || std::ranges::all_of(job.clients, &JobClient::has_left))) {
+    return false;
+  }
+  proposal_.AddEntry(JobEnded{job.id});
+  return true;
+}
+
+bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
+  const WorkerTable& workers = proposal_.GetState().workers;
+  ClientsByModel models = ListOwnModels(job);
+  if (models.empty()) models = ListWorkerModels(workers);
+  const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
+                             call.submitted->shape && !call.submitted->shape->is_two_call;
+  if (needs_workers && models.size() > 1) {
+    // All callers have noticed the previous failure, so this one keeps its code.
+    return AddFailure(job, call.layer,
+                      {FailureCode::kModelMismatch,
+                       fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
+                                   DescribeModel(*models.rbegin()->second))},
+                      false);
+  }
+  const Time worker_deadline = call.submission_time + kWorkerStartTimeout;
+  if (needs_workers && models.empty() && !job.start && now_ < worker_deadline) {
+    ScheduleJob(job.id, worker_deadline);
+    return false;
+  }
+  // If the clients disagree, the nodes of those with another id fail their first step.
+  proposal_.AddEntry(JobStarted{job.id, models.empty()
+                                            ? FindLatestModel(workers, config_.GetMachineCount())
+                                            : models.rbegin()->first});
+  return true;
+}
+
+bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Time report_time) {
+  const Registry& state = proposal_.GetState();
+  const std::uint16_t layer = report.shape.value_or(CallShape{}).layer;
+  if (config_.copy_count > 1 && config_.GetMachineCount() > 1 && state.members.GetCount() < 2) {
+    return ProposeFailure(
+        job, layer,
+        {FailureCode::kTooFewMachines,
+         fmt::format(
+             "1 of {} machines is left, and --copies={} needs a second one to store the results",
+             config_.GetMachineCount(), config_.copy_count)},
+        false);
+  }
+  commit_start_time_ = now_;
+  StepTiming timing = report.timing;
+  timing.AddElapsedTime(now_ - report_time);
+  committing_calls_.emplace_back(report.call, now_ - std::chrono::microseconds(timing.total));
+  proposal_.AddEntry(
+      CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
+                   MachineRanges(report.ranks), report.totals, timing}});
+  return true;
+}
+
+bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
+  PendingInquiry& inquiry = call.inquiry.value();
+  if (inquiry.repeat_time != kNever) {
+    if (now_ < inquiry.repeat_time) {
+      ScheduleJob(job.id, inquiry.repeat_time);
+      return false;
+    }
+    inquiry = {.reason = inquiry.reason,
+               .deadline = now_ + kSubmissionGracePeriod,
+               .has_found_no_call = true};
+    outbox_.to_members.emplace_back(Inquiry{{job.id, job.next_index}, job.version});
+  }
+  const MachineSet& members = proposal_.GetState().members;
+  if (std::ssize(inquiry.answers) < members.GetCount() && now_ < inquiry.deadline) {
+    ScheduleJob(job.id, inquiry.deadline);
+    return false;
+  }
+  Failure diagnosis = DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers);
+  const bool is_open_ended = std::ranges::any_of(inquiry.answers, [](const auto& entry) {
+    return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
+  });
+  call.awaited = is_open_ended ? "" : diagnosis.message;
+  const MachineSet active_ranks = job.GetRanks(RankStatus::kActive);
+  const auto is_paused = [&](MachineId rank) {
+    return inquiry.answers.contains(rank) && inquiry.answers.at(rank).is_client_paused;
+  };
+  // A peer that is only idle announces the join with its next call.
+  const bool is_join_blocked = inquiry.reason == InquiryReason::kJoinExpired &&
+                               !active_ranks.IsEmpty() &&
+                               std::ranges::all_of(active_ranks.ToVector(), is_paused);
+  const std::optional<std::string> pause =
+      inquiry.reason == InquiryReason::kPolled
+          ? DiagnosePause(job.GetCallRanks(job.next_index) & active_ranks, inquiry.answers)
+          : std::nullopt;
+  if (inquiry.reason == InquiryReason::kExpired || is_join_blocked || pause) {
+    if (pause && diagnosis.code == FailureCode::kTimeout) diagnosis.message = *pause;
+    if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, kTimeoutPrefix);
+    // A rank that has never connected is late only once, like a paused one. It can still join.
+    const RanksLost loss{job.id, MachineRanges(job.GetRanks(RankStatus::kAwaited))};
+    const bool has_awaited_rank = !job.GetRanks(RankStatus::kAwaited).IsEmpty();
+    ProposeFailure(job, call.layer, std::move(diagnosis), false);
+    if (has_awaited_rank) proposal_.AddEntry(loss);
+    return true;
+  }
+  if (inquiry.reason == InquiryReason::kQueried &&
+      std::ranges::none_of(inquiry.answers,
+                           [](const auto& entry) { return entry.second.shape.has_value(); })) {
+    return ProposeAbandonment(job, inquiry);
+  }
+  call.inquiry.reset();
+  return false;
+}
+
+bool CallCoordinator::ProposeAbandonment(const Job& job, PendingInquiry& inquiry) {
+  // A member answers, or the epoch ends.
+  const MachineSet ranks = job.GetCallRanks(job.next_index) & proposal_.GetState().members;
+  const auto has_answered = [&](MachineId rank) { return inquiry.answers.contains(rank); };
+  if (!std::ranges::all_of(ranks.ToVector(), has_answered)) return false;
+  const bool is_healthy =
+      (job.is_running || !job.failure) && !(ranks & job.GetRanks(RankStatus::kActive)).IsEmpty();
+  if (is_healthy && !inquiry.has_found_no_call) {
+    inquiry.repeat_time = now_ + kSubmissionGracePeriod;
+    ScheduleJob(job.id, inquiry.repeat_time);
+    return false;
+  }
+  return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"}, false);
+}
+
+bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
+  for (const auto& [index, call] : GetReports(job).calls) {
+    if (!call.failure || !call.follows_open_dispatch || job.FindRejection(index) != nullptr)
+      continue;
+    proposal_.AddEntry(CallRejected{{job.id, index}, *call.failure});
+    return true;
+  }
+  return false;
+}
+
+bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
+                                     bool is_consequence) {
+  if (failure.code != FailureCode::kMismatch) {
+    if (is_consequence)
+      failure.minimum_label = GetReports(job).calls[job.next_index].unnoticed_label;
+    // With the code that it gets below, only a mismatch has a label.
+    if (job.NeedsStepFailed()) failure.minimum_label = 0;
+  }
+  // It replaces the job's latest failure, which a late caller may not have seen.
+  if (job.NeedsStepFailed() && failure.code != FailureCode::kJoin) {
+    failure.code = job.failure.value().failure.code;
+  }
+  return AddFailure(job, layer, std::move(failure), is_consequence);
+}
+
+bool CallCoordinator::AddFailure(const Job& job, std::uint16_t layer, Failure failure,
+                                 bool is_consequence) {
+  const Registry& state = proposal_.GetState();
+  Outcome outcome{
+      state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)};
+  const Time submission_time = GetReports(job).calls[job.next_index].first_submission_time;
+  outcome.timing.total = ConvertToMicroseconds(now_ - std::min(submission_time, now_));
+  proposal_.AddEntry(CallDecided{std::move(outcome), is_consequence});
+  return true;
+}
+
+Time CallCoordinator::FindUnrecordedSubmission(const CallId& call) const {
+  const auto committing =
+      std::ranges::find(committing_calls_, call, &std::pair<CallId, Time>::first);
+  if (committing != committing_calls_.end()) return committing->second;
+  const auto reports = reports_.find(call.job);
+  if (reports == reports_.end() || !reports->second.calls.contains(call.index)) return kNever;
+  const PendingCall& pending = reports->second.calls.at(call.index);
+  return pending.finished
+             ? pending.finish_time - std::chrono::microseconds(pending.finished->timing.total)
+             : kNever;
+}
+
+void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
+  if (const Time submission_time = FindUnrecordedSubmission({status.job, status.next_index});
+      submission_time <= now_ - kSlowCallInterval) {
+    status.pending_seconds = ConvertToSeconds(now_ - submission_time);
+    status.awaited = "it is finished, and waits for etcd to record its outcome";
+    return;
+  }
+  const auto reports = reports_.find(status.job);
+  if (reports == reports_.end()) return;
+  const auto call = reports->second.calls.find(status.next_index);
+  if (call == reports->second.calls.end() || call->second.awaited.empty()) return;
+  status.pending_seconds = ConvertToSeconds(now_ - call->second.first_submission_time);
+  status.awaited = call->second.awaited;
+}
+
+bool CallCoordinator::HasSlowCall() const {
+  // A rank reports only its job's next call as slow.
+  return std::ranges::any_of(reports_, [](const auto& entry) {
+    const auto& calls = entry.second.calls;
+    return !calls.empty() && calls.begin()->second.next_slow_inquiry_time != Time{};
+  });
+}
+
+void CallCoordinator::ScheduleJob(JobId job, Time time) {
+  Time& deadline = deadlines_.try_emplace(job, time).first->second;
+  deadline = std::min(deadline, time);
+}
+
+Time CallCoordinator::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const auto& [job, time] : deadlines_) deadline = std::min(deadline, time);
+  return deadline;
+}
+
+}  // namespace hulmesh

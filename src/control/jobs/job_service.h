@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+
+#include "control/jobs/call_tracker.h"
+#include "control/jobs/client_sessions.h"
+#include "control/jobs/outcome_notifier.h"
+#include "control/jobs/report_aggregator.h"
+#include "control/jobs/root_role.h"
+#include "control/jobs/serving_clock.h"
+#include "control/plane/cluster_state.h"
+#include "dataplane/transport/transport.h"
+
+namespace hulmesh {
+
+// The job layer of one machine: its clients' sessions and calls and, on the root, the decisions on
+// them. It carries the messages of these components between machines.
+class JobService {
+ public:
+  // Takes the call of a SyncRequest.
+  using SyncHandler = std::function<void(const CallId&)>;
+
+  // The references must outlive the service. `now` is the node's clock.
+  JobService(const ClusterState& state, const LogLimits& limits, Transport& transport,
+             Exchange& exchange, OutcomeFinder& outcomes, ClientChannel& clients,
+             SyncHandler request_sync, const Time& now);
+
+  [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
+  [[nodiscard]] CallTracker& GetCalls() { return calls_; }
+  void HandleCombine(const CallTracker::Caller& caller, const Combine& combine);
+  void HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query);
+  void HandleConnectionClosed(ConnectionId connection);
+
+  // Takes a control message of type kJobs, without that byte. Throws CorruptData.
+  void HandleMessages(MachineId sender, ByteView messages);
+  void HandleOutcome(const Outcome& outcome) { notifier_.HandleOutcome(outcome); }
+  void HandleRegistryChanged();
+  void HandleEpochEnd();
+
+  // Has the contract of ControlHost::ProposeEntries. SendMessages must follow.
+  void ProposeEntries(std::vector<LogEntry>& entries);
+  void Poll(Duration scheduling_allowance);
+  void SendMessages();
+  [[nodiscard]] Time GetNextDeadline() const;
+  void AddStatus(ClusterStatus& status) const;
+  // True on the root while a rank reports a call as slow.
+  [[nodiscard]] bool HasSlowCall() const;
+
+ private:
+  void HandleMessage(MachineId sender, const JobMessage& message);
+  void AddReport(const CallReport& report);
+  // Returns nullptr unless this machine is the serving root.
+  [[nodiscard]] RootRole* FindRootRole();
+
+  const ClusterState& state_;
+  Transport& transport_;
+  const SyncHandler request_sync_;
+  const Time& now_;
+  JobOutbox outbox_;
+  CallTracker calls_;
+  ClientSessions sessions_;
+  OutcomeNotifier notifier_;
+  ReportAggregator aggregator_;
+  std::optional<RootRole> root_;
+  ServingClock serving_clock_;
+  // Those of this epoch that arrived before the registry had reached it.
+  std::vector<std::pair<MachineId, JobMessage>> early_messages_;
+  std::vector<JobMessage> to_parent_;
+  std::vector<JobMessage> to_children_;
+  bool are_waiters_outdated_ = false;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/jobs/client_channel.h"
+#include "control/jobs/job_messages.h"
+#include "control/registry/job_table.h"
+
+namespace hulmesh {
+
+// Sends each call's outcome to the connections that wait for it.
+class OutcomeNotifier {
+ public:
+  // The references must outlive the notifier, and `clients` must outlive the requests to `finder`.
+  OutcomeNotifier(const JobTable& jobs, OutcomeFinder& finder, ClientChannel& clients,
+                  JobOutbox& outbox)
+      : jobs_(jobs), finder_(finder), clients_(clients), outbox_(outbox) {}
+
+  void AddWaiter(ConnectionId connection, const OutcomeQuery& query);
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleOutcome(const Outcome& outcome);
+  void HandleEpochEnd() { sent_inquiries_.clear(); }
+  // Looks up the outcomes that a snapshot has skipped, and asks the root for the forced ones.
+  // Requires that this machine is serving.
+  void UpdateWaiters();
+
+ private:
+  using Waiters = std::map<std::pair<CallId, ConnectionId>, OutcomeQuery>;
+
+  // Returns false if the answer has to wait for the log.
+  bool AnswerQuery(ConnectionId connection, const OutcomeQuery& query);
+  Waiters::iterator RemoveWaiter(Waiters::iterator waiter);
+
+  const JobTable& jobs_;
+  OutcomeFinder& finder_;
+  ClientChannel& clients_;
+  JobOutbox& outbox_;
+  Waiters waiters_;
+  std::map<ConnectionId, std::size_t> waiter_counts_;
+  std::set<std::pair<CallId, std::uint32_t>> sent_inquiries_;  // With the job's version.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,56 @@
+#include "control/jobs/wait_diagnosis.h"
+
+namespace hulmesh {
+
+Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
+                     const std::map<MachineId, CallProgress>& answers) {
+  std::map<CallPhase, MachineSet> ranks_by_phase;
+  MachineSet silent_machines = members;
+  MachineSet late_workers;
+  MachineSet late_holders;
+  std::optional<CallShape> shape;
+  for (const auto& [machine, answer] : answers) {
+    silent_machines.Erase(machine);
+    if (call_ranks.Contains(machine)) ranks_by_phase[answer.phase].Insert(machine);
+    if (answer.has_open_requests) late_workers.Insert(machine);
+    late_workers = late_workers | answer.loading_hosts;
+    late_holders = late_holders | answer.awaited_holders;
+    if (!answer.shape || answer.needs_join) continue;
+    if (!shape) shape = answer.shape;
+    if (std::optional<Failure> mismatch = FindMismatch(*shape, *answer.shape)) return *mismatch;
+  }
+  // Each cause can lead to the later ones. In two-call mode all hosts have open requests.
+  const bool is_two_call = shape && shape->is_two_call;
+  const std::array<std::pair<MachineSet, const char*>, 7> causes = {{
+      {ranks_by_phase[CallPhase::kNotSubmitted], "ranks {} have not submitted"},
+      {ranks_by_phase[CallPhase::kUploading], "ranks {} have not sent all of their rows"},
+      {ranks_by_phase[CallPhase::kNotCombined], "ranks {} have not called combine"},
+      {is_two_call ? MachineSet() : late_workers, "the workers of ranks {} have not replied"},
+      {silent_machines, "machines {} do not answer"},
+      {ranks_by_phase[CallPhase::kRunning], "tokens of ranks {} are still on the links"},
+      {late_holders, "machines {} have not stored their copies"},
+  }};
+  const std::uint64_t label = shape ? shape->label : 0;
+  for (const auto& [machines, format] : causes) {
+    if (machines.IsEmpty()) continue;
+    return {FailureCode::kTimeout, fmt::format(fmt::runtime(format), machines.ToString()), label};
+  }
+  return {FailureCode::kTimeout, "the finished step is not recorded yet", label};
+}
+
+std::optional<std::string> DiagnosePause(const MachineSet& ranks,
+                                         const std::map<MachineId, CallProgress>& answers) {
+  MachineSet paused_ranks;
+  MachineSet late_ranks;
+  for (const auto& [machine, answer] : answers) {
+    if (!ranks.Contains(machine)) continue;
+    if (answer.is_client_paused) paused_ranks.Insert(machine);
+    if (answer.phase == CallPhase::kNotCombined) late_ranks.Insert(machine);
+  }
+  if (const MachineSet both = paused_ranks & late_ranks; !both.IsEmpty())
+    return fmt::format("ranks {} have not called combine", both.ToString());
+  if (paused_ranks.IsEmpty()) return std::nullopt;
+  return fmt::format("the clients of ranks {} are paused", paused_ranks.ToString());
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+
+#include "control/jobs/job_messages.h"
+
+namespace hulmesh {
+
+// Names the party for which a call waits, rather than those that wait for that party.
+// `answers` has the members that have answered the inquiry.
+[[nodiscard]] Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
+                                   const std::map<MachineId, CallProgress>& answers);
+
+// Names those of `ranks` whose clients are paused. Returns no value if there are none.
+[[nodiscard]] std::optional<std::string> DiagnosePause(
+    const MachineSet& ranks, const std::map<MachineId, CallProgress>& answers);
+
+}  // namespace hulmesh

@@ -1,0 +1,239 @@
+#include "control/membership/link_state_database.h"
+
+#include <utility>
+
+namespace hulmesh {
+
+LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
+                                     std::uint64_t incarnation)
+    : topology_(topology),
+      machine_(machine),
+      states_(topology.GetMachineCount()),
+      host_addresses_(states_.size()) {
+  for (LinkState& state : states_) state.capacities.fill(1);
+  states_[machine].machine = machine;
+  states_[machine].incarnation = incarnation;
+  states_[machine].version = 1;
+}
+
+bool LinkStateDatabase::SetLocalState(LinkState state) {
+  const LinkState& current = states_[machine_];
+  state.machine = current.machine;
+  state.incarnation = current.incarnation;
+  state.version = current.version;
+  state.host = current.host;
+  state.fenced_hosts = fenced_hosts_;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (state.sessions[port] == closed_sessions_[port]) state.sessions[port] = 0;
+  }
+  if (state == current) return false;
+  ++state.version;
+  ReplaceState(state, std::nullopt);
+  return true;
+}
+
+void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
+  host_addresses_ = std::move(addresses);
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    LinkState& state = states_[machine];
+    HostAddress host = host_addresses_.at(machine);
+    if (machine == machine_) {
+      host.generation = std::max(host.generation, state.host.generation);
+      if (std::exchange(state.host, host) == host) continue;
+      ++state.version;
+      MarkUpdated(machine, std::nullopt);
+    } else if (state.version != 0 && state.host.IsReplacedBy(host)) {
+      state = {.capacities = state.capacities};
+      ++link_change_count_;
+    }
+  }
+}
+
+void LinkStateDatabase::FenceHost(const HostAddress& host) {
+  if (host.host_index == states_[machine_].host.host_index ||
+      std::ranges::count(fenced_hosts_, host) != 0)
+    return;
+  fenced_hosts_.push_back(host);
+  ++link_change_count_;
+}
+
+bool LinkStateDatabase::IsFenced(MachineId machine) const {
+  return std::ranges::count(fenced_hosts_, states_[machine].host) != 0;
+}
+
+bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
+  const bool has_valid_capacities =
+      std::all_of(state.capacities.begin(), state.capacities.end(),
+                  [](float value) { return value >= 1e-4F && value <= 1; });
+  Require<CorruptData>(state.machine < states_.size() && has_valid_capacities,
+                       "link state of machine={} is malformed", state.machine);
+  LinkState& current = states_[state.machine];
+  if (state.host.IsReplacedBy(host_addresses_[state.machine]) ||
+      std::tie(state.host.generation, state.version, state.incarnation) <=
+          std::tie(current.host.generation, current.version, current.incarnation)) {
+    return false;
+  }
+  if (state.machine == machine_) {
+    if (current.host.IsReplacedBy(state.host)) return false;
+    // An earlier incarnation's state is still in circulation, and must be superseded.
+    current.host.generation = state.host.generation;
+    current.version = state.version + 1;
+    MarkUpdated(machine_, std::nullopt);
+  } else {
+    ReplaceState(state, port);
+  }
+  return true;
+}
+
+void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
+  for (const HostAddress& host : state.fenced_hosts) FenceHost(host);
+  const bool was_fenced = IsFenced(state.machine);
+  LinkState previous = std::exchange(states_[state.machine], state);
+  for (Port port = 0; port < kPortCount; ++port) {
+    const Endpoint neighbor = topology_.GetEndpoint(MakeLinkId(machine_, port));
+    // A state of an earlier incarnation can replace a later one until that is superseded.
+    if (neighbor.machine != state.machine || previous.incarnation != state.incarnation) continue;
+    const std::uint32_t session = previous.sessions[neighbor.port];
+    if (session != 0 && session != state.sessions[neighbor.port]) closed_sessions_[port] = session;
+  }
+  previous.version = state.version;
+  previous.host.generation = state.host.generation;
+  previous.has_available_worker = state.has_available_worker;
+  previous.has_busy_worker = state.has_busy_worker;
+  previous.compute_load = state.compute_load;
+  if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
+  MarkUpdated(state.machine, source_port);
+}
+
+void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (port == source_port) {
+      updated_machines_[port].Erase(machine);
+    } else {
+      updated_machines_[port].Insert(machine);
+    }
+  }
+}
+
+void LinkStateDatabase::HandleLinkUp(Port port) {
+  updated_machines_[port] = MachineSet::MakeFull(topology_.GetMachineCount());
+}
+
+LinkStates LinkStateDatabase::TakeUpdates(Port port) {
+  LinkStates updates;
+  for (const MachineId machine : std::exchange(updated_machines_[port], {}).ToVector()) {
+    if (states_[machine].version != 0) updates.states.push_back(states_[machine]);
+  }
+  return updates;
+}
+
+MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) const {
+  MachineSet absent_workers;
+  for (const MachineId machine : machines.ToVector()) {
+    if (!states_[machine].has_available_worker) absent_workers.Insert(machine);
+  }
+  return absent_workers;
+}
+
+MachineSet LinkStateDatabase::FindBusyWorkers(const MachineSet& machines) const {
+  MachineSet busy_workers;
+  for (const MachineId machine : machines.ToVector()) {
+    if (states_[machine].has_busy_worker) busy_workers.Insert(machine);
+  }
+  return busy_workers;
+}
+
+std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {
+  std::vector<ComputeLoad> loads(states_.size());
+  for (const MachineId machine : machines.ToVector())
+    loads[machine] = states_[machine].compute_load;
+  return loads;
+}
+
+std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
+  const Endpoint neighbor = topology_.GetEndpoint(link);
+  if (neighbor.machine == kNoMachine || IsFenced(GetSender(link)) || IsFenced(neighbor.machine))
+    return 0;
+  const std::uint32_t session = states_[GetSender(link)].sessions[GetPort(link)];
+  return session == states_[neighbor.machine].sessions[neighbor.port] ? session : 0;
+}
+
+float LinkStateDatabase::GetCapacity(LinkId link) const {
+  return states_[GetSender(link)].capacities[GetPort(link)];
+}
+
+bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const {
+  const auto has_flag = [&](LinkId end) {
+    return ((states_[GetSender(end)].*ports >> GetPort(end)) & 1U) != 0;
+  };
+  return has_flag(link) || has_flag(topology_.GetReverseLink(link));
+}
+
+template <typename Predicate>
+MachineSet LinkStateDatabase::SearchComponent(MachineId start, Predicate is_usable) const {
+  std::vector<MachineId> machines{start};
+  MachineSet component(machines);
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machines[index], port);
+      const MachineId neighbor = topology_.GetEndpoint(link).machine;
+      if (GetLiveSession(link) == 0 || component.Contains(neighbor) || !is_usable(link)) continue;
+      component.Insert(neighbor);
+      machines.push_back(neighbor);
+    }
+  }
+  return component;
+}
+
+MachineSet LinkStateDatabase::FindComponent() const {
+  return SearchComponent(machine_, [](LinkId /*link*/) { return true; });
+}
+
+MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
+  return SearchComponent(machine_, [&](LinkId link) {
+    return !HasFlagAtEitherEnd(link, &LinkState::suspected_ports);
+  });
+}
+
+bool LinkStateDatabase::AreConnected(const MachineSet& machines) const {
+  return machines == SearchComponent(machine_, [&](LinkId link) {
+           return machines.Contains(topology_.GetEndpoint(link).machine);
+         });
+}
+
+std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {
+  const auto reaches_member = [&](LinkId link) {
+    return component.Contains(topology_.GetEndpoint(link).machine);
+  };
+  std::vector<MemberRecord> records(states_.size());
+  MachineSet stable_component;  // Of `machine`, without the held-down links.
+  for (const MachineId machine : component.ToVector()) {
+    if (!stable_component.Contains(machine)) {
+      stable_component = SearchComponent(
+          machine, [&](LinkId link) { return reaches_member(link) && !IsHeldDown(link); });
+    }
+    MemberRecord& record = records[machine];
+    record.incarnation = states_[machine].incarnation;
+    for (unsigned port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (GetLiveSession(link) == 0 || !reaches_member(link) ||
+          (IsHeldDown(link) && stable_component.Contains(topology_.GetEndpoint(link).machine))) {
+        continue;
+      }
+      record.live_ports |= 1U << port;
+      if (HasFlagAtEitherEnd(link, &LinkState::slow_ports)) record.slow_ports |= 1U << port;
+    }
+  }
+  return records;
+}
+
+NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
+  NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount()),
+                   record.drained};
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    if (record.IsLive(link)) view.link_capacities[link] = GetCapacity(link);
+  }
+  return view;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,47 @@
+#include "control/membership/root_election.h"
+
+#include <map>
+
+namespace hulmesh {
+
+MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& link_states,
+                          const EpochRecord& record, const MachineSet& component) {
+  const std::vector<MachineId> machines = component.ToVector();
+  std::map<int, int> resigned_counts;  // By host.
+  const auto get_count = [&](MachineId machine) -> int& {
+    return resigned_counts[config.host_indexes.empty() ? 0 : config.host_indexes[machine]];
+  };
+  for (const MachineId machine : machines)
+    get_count(machine) += link_states.GetState(machine).has_resigned ? 1 : 0;
+  return std::ranges::min(machines, {}, [&](MachineId machine) {
+    const LinkState& state = link_states.GetState(machine);
+    const bool is_member =
+        record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
+    const bool is_drained = record.drained.Contains(machine);
+    const bool is_root = is_member && machine == record.root;
+    return std::tuple(state.has_resigned, !is_root || is_drained, get_count(machine), !is_member,
+                      is_drained, !is_root, machine);
+  });
+}
+
+bool HasQuorum(const MachineSet& component, const MachineSet& members, int machine_count) {
+  return 2 * (component & members).GetCount() >= members.GetCount() ||
+         2 * component.GetCount() > machine_count;
+}
+
+bool IsHalfBehindBridge(const Topology& topology, const EpochRecord& record,
+                        const MachineSet& component) {
+  const MachineSet members = record.GetMembers();
+  const MachineSet reached_members = component & members;
+  if (2 * reached_members.GetCount() + 1 < members.GetCount()) return false;
+  MachineSet neighbors;
+  for (const MachineId machine : reached_members.ToVector()) {
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (record.IsLive(link)) neighbors.Insert(topology.GetEndpoint(link).machine);
+    }
+  }
+  return (neighbors - component).GetCount() == 1;
+}
+
+}  // namespace hulmesh

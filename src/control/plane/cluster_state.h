@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/membership/link_state_database.h"
+#include "control/registry/registry.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// What one machine knows about the cluster. Only its ControlPlane changes it.
+struct ClusterState {
+  // `cluster_config` must outlive the state.
+  ClusterState(const ClusterConfig& cluster_config, MachineId local_machine,
+               std::uint64_t local_incarnation)
+      : config(cluster_config),
+        machine(local_machine),
+        incarnation(local_incarnation),
+        link_states(config.topology, machine, incarnation) {
+    registry.placements.BindConfig(config);
+  }
+
+  // True for a member whose registry has reached its epoch.
+  [[nodiscard]] bool IsServing() const { return is_member && registry.epoch == record.epoch; }
+  [[nodiscard]] bool IsRoot() const { return is_member && record.root == machine; }
+
+  const ClusterConfig& config;
+  const MachineId machine;
+  const std::uint64_t incarnation;
+  LinkStateDatabase link_states;
+  Registry registry;
+  // Advisory: the members whose link states name no available worker.
+  MachineSet absent_workers;
+  MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
+  std::vector<ComputeLoad> compute_loads;  // Advisory; per machine.
+
+  // The latest epoch, and this machine's position in its spanning tree.
+  ClusterId cluster_id = 0;
+  EpochRecord record;
+  NetworkView view;
+  bool is_member = false;
+  std::optional<Port> parent_port;
+  std::vector<Port> child_ports;
+  std::array<MachineSet, kPortCount> child_subtrees;  // Empty for a port without a child.
+  MachineSet subtree;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/log_level.h"
+#include "control/registry/registry.h"
+#include "protocol/checkpoint.h"
+#include "protocol/cluster_status.h"
+#include "protocol/store_messages.h"
+
+namespace hulmesh {
+
+// What the other components of a node tell its control plane. Read in each Poll.
+struct LocalFacts {
+  bool has_available_worker = false;  // Always true with built-in experts.
+  bool has_busy_worker = false;       // As in LinkState.
+  // The store has synced what the outcomes up to this position mean for its copies.
+  LogPosition durable_position = 0;
+  // The worker holds all of PlacementTable::GetRequiredExperts, or there is no worker to wait for.
+  bool are_experts_loaded = true;
+  std::string load_error;  // Of loading the present required experts.
+  // The oldest that an undecided call of this machine uses.
+  std::optional<PlacementVersion> oldest_placement_version;
+  bool has_step_in_flight = false;      // On the root, it delays an epoch that only adds machines.
+  bool has_slow_call = false;           // On the root: a rank has reported one.
+  bool is_etcd_short_of_space = false;  // On the root, it lowers the rate of outcomes.
+  ComputeLoad compute_load;             // For the status.
+  ComputeLoad published_compute_load;   // For the link state.
+};
+
+// What the control plane needs from its node. A method may call only ControlPlane::FindOutcome.
+class ControlHost {
+ public:
+  virtual ~ControlHost() = default;
+
+  // The current epoch is about to end.
+  virtual void HandleEpochEnd() = 0;
+  // The ClusterState and the transport have the new epoch. The registry follows, at once or later.
+  virtual void HandleEpochBegin() = 0;
+  // The link capacities, the absent workers or the compute loads have changed.
+  virtual void HandleViewChanged() = 0;
+  // The registry has just applied `outcome`. A snapshot skips outcomes.
+  virtual void HandleOutcome(const Outcome& outcome) = 0;
+  // Follows each batch and each snapshot, also on a machine that is not a member.
+  virtual void HandleRegistryChanged() = 0;
+
+  [[nodiscard]] virtual LocalFacts GetLocalFacts() const = 0;
+  // Returns this machine's part in a committed call. It precedes the call's HandleOutcome.
+  [[nodiscard]] virtual StepTelemetry GetTelemetry(const CallId& call) const = 0;
+  // Adds the jobs, the pending steps, the links' weights and, on the root, the result counts.
+  virtual void AddStatus(ClusterStatus& status) const = 0;
+  // Called in each Poll of the serving root once all earlier entries are applied. The entries are
+  // applied in order and before any other. If not all of them are, a new epoch follows; they share
+  // one transaction unless they exceed LogLimits::max_batch_bytes.
+  [[nodiscard]] virtual std::vector<LogEntry> ProposeEntries() = 0;
+
+  // Called only on a member, after HandleEpochBegin.
+  virtual void SaveCheckpoint(const Checkpoint& checkpoint) = 0;
+  virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
+  // The request ids are below 2^63.
+  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  [[nodiscard]] virtual UnixMilliseconds GetUnixTime() const = 0;
+  virtual void Log(LogLevel level, std::string_view message) = 0;
+};
+
+}  // namespace hulmesh

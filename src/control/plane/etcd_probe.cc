@@ -1,0 +1,36 @@
+#include "control/plane/etcd_probe.h"
+
+#include "control/commit/log_format.h"
+
+namespace hulmesh {
+namespace {
+
+// Between the ranges of the control plane's other calls.
+constexpr std::uint64_t kFirstRequestId = std::uint64_t{1} << 61U;
+constexpr Duration kMinInterval = std::chrono::milliseconds(500);
+constexpr Duration kTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+EtcdProbe::EtcdProbe(StoreSender send_request) : call_(std::move(send_request), kFirstRequestId) {}
+
+void EtcdProbe::Refresh(Time now) {
+  if (call_.IsBusy() || (answer_time_ && now < *answer_time_ + kMinInterval)) return;
+  call_.Start({.reads = {{.begin = kHeadKey}}}, now);
+}
+
+void EtcdProbe::HandleResponse(const StoreResponse& response, Time now) {
+  if (call_.AcceptResponse(response)) answer_time_ = now;
+}
+
+void EtcdProbe::Poll(Time now) {
+  if (now >= call_.GetStartTime() + kTimeout) call_.Abandon();
+  call_.Poll(now);
+}
+
+std::optional<double> EtcdProbe::GetAnswerAgeSeconds(Time now) const {
+  if (!answer_time_) return std::nullopt;
+  return ConvertToSeconds(now - *answer_time_);
+}
+
+}  // namespace hulmesh

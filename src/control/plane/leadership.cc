@@ -1,0 +1,392 @@
+#include "control/plane/leadership.h"
+
+#include <set>
+#include <utility>
+
+#include "control/commit/fence_keys.h"
+#include "control/membership/root_election.h"
+#include "topology/articulation_points.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Collects the link states that the neighbors of a dead machine send at about the same time.
+constexpr Duration kEvaluationDelay = 10ms;
+// The link states that led to an epoch may take longer to arrive than its record in etcd.
+constexpr Duration kLinkStateDelay = 100ms;
+// A starting cluster with missing links forms its first epoch once they are stable.
+constexpr Duration kStartStableTime = 1s;
+// The time that a larger side gets to record its epoch; see IsHalfBehindBridge.
+constexpr Duration kBridgeTimeout = 2s;
+// What any other side without a quorum waits in addition, if it has no members; less if it has
+// more.
+constexpr Duration kMaxMinorityDelay = 8s;
+// A candidate without a quorum checks this often whether the membership has changed.
+constexpr Duration kReadInterval = 3s;
+// The same for a machine that doubts an announced epoch.
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kStoreTimeout = 3s;
+// A resigned machine reads etcd after this time, which doubles with each further timeout.
+constexpr Duration kMinResignationTime = 5s;
+constexpr Duration kMaxResignationTime = 40s;
+
+bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states) {
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    if (topology.HasLink(link) && link_states.GetLiveSession(link) == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Leadership::Leadership(ClusterState& state, const LogLimits& limits, LogFollower& follower,
+                       StoreCall store_call, LeadershipHost& host, const Time& now)
+    : state_(state),
+      limits_(limits),
+      follower_(follower),
+      store_call_(std::move(store_call)),
+      host_(host),
+      now_(now),
+      evaluation_time_(now),
+      last_change_time_(now),
+      last_read_time_(now) {}
+
+void Leadership::HandleLinkStatesChanged() {
+  last_change_time_ = now_;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+}
+
+void Leadership::SetDrained(const MachineSet& machines, bool is_drained) {
+  // A request is repeated in each epoch, also in the one that is being written.
+  if (own_epoch_ > state_.record.epoch) return;
+  drained_ = is_drained ? drained_ | machines : drained_ - machines;
+  if (scheduler_) scheduler_->RequestEpoch(now_);
+}
+
+void Leadership::HandleEpochBegin() {
+  drained_ = state_.record.drained;
+  read_component_ = {};
+  must_check_store_ = false;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+  // Another root may have recorded an epoch with the number of this machine's proposal.
+  const EpochRecord& record = state_.record;
+  if (record.epoch >= own_epoch_ && !state_.IsRoot()) scheduler_.reset();
+}
+
+void Leadership::HandleObsoleteEpoch() {
+  must_check_store_ = true;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+}
+
+bool Leadership::IsCandidate(const MachineSet& component) const {
+  return SelectCandidate(state_.config, state_.link_states, state_.record, component) ==
+         state_.machine;
+}
+
+bool Leadership::HasQuorum(const MachineSet& component) const {
+  const int machine_count = state_.config.GetMachineCount();
+  // Directly after an upgrade from format version 1, the registry has members but no record.
+  MachineSet members = state_.record.epoch != 0 ? state_.view.members : state_.registry.members;
+  if (members.IsEmpty()) members = MachineSet::MakeFull(machine_count);
+  return hulmesh::HasQuorum(component, members, machine_count);
+}
+
+Time Leadership::GetTakeoverTime(const MachineSet& component) const {
+  if (HasQuorum(component)) return candidacy_time_;
+  if (IsHalfBehindBridge(state_.config.topology, state_.record, component))
+    return std::max(candidacy_time_, last_change_time_ + kBridgeTimeout);
+  // A larger live side records its epoch sooner, and that evicts this machine.
+  if (!state_.is_member || component != read_component_) return kNever;
+  const int member_count = state_.view.members.GetCount();
+  const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
+  // Among several equal parts, only the preferred one has a copy of every result.
+  const MachineSet preferred_part =
+      FindPreferredPart(state_.config.topology, state_.view.members,
+                        [&](LinkId link) { return !state_.record.IsLive(link); });
+  const bool loses_tie =
+      component.GetCount() == preferred_part.GetCount() && component != preferred_part;
+  return first_read_time_ + (loses_tie ? 2 : 1) * kBridgeTimeout +
+         kMaxMinorityDelay * deficit / member_count;
+}
+
+void Leadership::EvaluateLinkStates() {
+  evaluation_time_ = kNever;
+  const MachineSet component = state_.link_states.FindComponent();
+  // The successor's compare-and-swap could lose against this root's commits indefinitely.
+  if (state_.record.drained.Contains(state_.machine) && !IsCandidate(component)) StopLeading();
+  if (IsLeading()) {
+    restart_history_.RecordComponent(state_.link_states, component, now_);
+    return scheduler_->EvaluateLinkStates(last_change_time_, now_);
+  }
+  const bool is_candidate = IsCandidate(component);
+  if (!is_candidate && !must_check_store_) return;
+  Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
+  if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
+    read_time = std::max(read_time, last_change_time_ + kStartStableTime);
+  }
+  read_time =
+      std::min(read_time, last_read_time_ + (must_check_store_ ? kCheckInterval : kReadInterval));
+  if (now_ >= read_time) {
+    StartRead();
+  } else {
+    evaluation_time_ = read_time;
+  }
+}
+
+void Leadership::StartRead() {
+  StopLeading();
+  last_read_time_ = now_;
+  read_start_position_ = state_.registry.position;
+  Checkpoint seen = follower_.GetCheckpoint();
+  seen.epoch = std::max(seen.epoch, state_.record.epoch);
+  const LogReader& reader =
+      reader_.emplace(state_.config, limits_, follower_.GetReplica(), follower_, seen);
+  store_call_.Start(reader.MakeRequest(), now_);
+}
+
+void Leadership::HandleStoreResponse(const StoreResponse& response) {
+  if (!store_call_.AcceptResponse(response)) return;
+  if (writer_) {
+    const std::optional<Bytes> encoded_batch =
+        writer_->HandleResponse(response, store_call_.GetStartTime(), now_);
+    return encoded_batch ? HandleWrite(*encoded_batch) : HandleFailedWrite(response);
+  }
+  if (!reader_) return;
+  if (!reader_->HandleResponse(response)) return store_call_.Start(reader_->MakeRequest(), now_);
+  HandleRead(*reader_);
+  reader_.reset();
+}
+
+void Leadership::MeasureLateBatch() {
+  const auto& tail = follower_.GetReplica().GetTail();
+  if (read_start_position_ == 0 || read_start_position_ == state_.registry.position ||
+      tail.empty()) {
+    return;
+  }
+  const auto batch = Decode<LogBatch>(tail.back().encoded_batch);
+  const auto& outcomes = follower_.GetReplica().GetRecentOutcomes();
+  if (batch.base.decided_step_count == state_.registry.decided_step_count) return;
+  // The decision's time is from the clock of the earlier root.
+  const UnixMilliseconds decision_time = outcomes.back().timing.decision_time;
+  late_batch_delay_ =
+      std::chrono::milliseconds(std::max(host_.GetUnixTime(), decision_time) - decision_time);
+  late_batch_end_position_ = state_.registry.position;
+  commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
+                            late_batch_delay_);
+}
+
+void Leadership::HandleRead(const LogReader& reader) {
+  MeasureLateBatch();
+  // Until then, a machine whose reads succeed and whose writes do not gives way to others.
+  if (now_ >= probe_time_) probe_time_ = kNever;
+  must_check_store_ = false;
+  evaluation_time_ = now_ + kEvaluationDelay;
+  const LogReplica& replica = follower_.GetReplica();
+  const Epoch known_epoch = state_.record.epoch;
+  host_.AdoptEpoch(EpochRecord(state_.registry.epochs.GetLatestRecord()));
+  if (state_.record.epoch != known_epoch && state_.is_member) {
+    candidacy_time_ = now_ + kLinkStateDelay;
+  }
+  const LogHead& head = reader.GetHead();
+  if (head.cursor != replica.GetCursor() || head.epoch < state_.record.epoch) return;
+  const MachineSet component = state_.link_states.FindComponent();
+  if (std::exchange(read_component_, component) != component) first_read_time_ = now_;
+  std::optional<FormatUpgraded> upgrade = reader.GetUpgrade();
+  if (!upgrade && (!IsCandidate(component) || now_ < GetTakeoverTime(component))) return;
+  LogWriter& writer =
+      writer_.emplace(limits_, replica, state_.incarnation, head, reader.GetEncodedHead());
+  if (late_batch_end_position_ != 0 && late_batch_end_position_ == head.cursor.position) {
+    writer.RecordLateBatch(late_batch_delay_, now_);
+  }
+  if (!upgrade) return ProposeEpoch(component);
+  upgrade->cluster_id = writer.GetClusterId();
+  const std::vector<LogEntry> entries{std::move(*upgrade)};
+  ProposeEntries(entries, DescribeEntries(state_.registry, entries));
+}
+
+void Leadership::HandleWrite(const Bytes& encoded_batch) {
+  for (const EventDescription& event : std::exchange(proposed_events_, {}))
+    host_.Log(event.level, event.message);
+  probe_time_ = kNever;
+  const auto batch = Decode<LogBatch>(encoded_batch);
+  if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
+    host_.AdoptEpoch(*record);
+    evaluation_time_ = now_;
+    return;
+  }
+  follower_.AdoptBatch(encoded_batch);
+
+  if (std::holds_alternative<FormatUpgraded>(batch.entries.front())) {
+    StartRead();
+  } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
+    scheduler_->HandleCommit(now_);
+    root_outages_.HandleCommit();
+    commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
+                              now_ - store_call_.GetStartTime());
+  }
+}
+
+void Leadership::HandleFailedWrite(const StoreResponse& response) {
+  std::set<std::string> keys;
+  for (const KeyValue& entry : response.values) keys.insert(entry.key);
+  bool is_local_host_fenced = false;
+  for (const auto& [machine, address] : proposed_hosts_) {
+    if (!keys.contains(MakeFenceKey(static_cast<int>(address.host_index), address.ip))) continue;
+    if (address.host_index == state_.link_states.GetState(state_.machine).host.host_index) {
+      is_local_host_fenced |= machine == state_.machine;
+    } else {
+      state_.link_states.FenceHost(address);
+    }
+  }
+  return is_local_host_fenced ? ResignLeadership() : StartRead();
+}
+
+void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
+                                std::int64_t bytes_per_second) {
+  std::int64_t byte_count = 0;
+  for (const LogEntry& entry : entries) {
+    if (const auto* decision = std::get_if<CallDecided>(&entry)) {
+      byte_count += std::ssize(Encode(decision->outcome));
+    }
+  }
+  next_batch_time_ = std::max(next_batch_time_, now_ - limits_.outcome_burst_time) +
+                     Duration(1s) * byte_count / bytes_per_second;
+}
+
+void Leadership::ProposeNextBatch(const LocalFacts& facts) {
+  const bool has_live_client =
+      std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient);
+  scheduler_->UpdateBackoff(has_live_client, facts.has_slow_call, facts.has_step_in_flight);
+  // The root knows only of the steps that pass through its own machine.
+  const bool may_have_step =
+      facts.has_step_in_flight ||
+      (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) && has_live_client);
+  if (scheduler_->IsEpochDue(may_have_step, now_)) {
+    const MachineSet component = state_.link_states.FindComponent();
+    if (HasQuorum(component)) return ProposeEpoch(OmitUnstableRestarts(component));
+    host_.Log(LogLevel::kWarning,
+              fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
+                          state_.view.members.GetCount()));
+    StopLeading();
+    evaluation_time_ = now_;
+    return;
+  }
+  if (!unwritten_entries_.empty()) return StartWrite();
+  if (!CanPropose()) return;
+  std::vector<LogEntry> entries = host_.CollectEntries();
+  // Every transaction needs an entry.
+  if (entries.empty() && now_ >= writer_->GetFlushTime())
+    entries.emplace_back(ServingTimeAdvanced{});
+  if (entries.empty()) return;
+  ChargeOutcomes(entries, facts.is_etcd_short_of_space ? limits_.reduced_outcome_bytes_per_second
+                                                       : limits_.outcome_bytes_per_second);
+  std::vector<EventDescription> events = DescribeEntries(state_.registry, entries);
+  ProposeEntries(std::move(entries), std::move(events));
+}
+
+MachineSet Leadership::OmitUnstableRestarts(const MachineSet& component) {
+  restart_history_.RecordComponent(state_.link_states, component, now_);
+  MachineSet members = component;
+  for (const MachineId machine : (component & state_.view.members).ToVector()) {
+    const bool has_restarted = state_.link_states.GetState(machine).incarnation !=
+                               state_.record.machines[machine].incarnation;
+    if (has_restarted && now_ < restart_history_.GetStableTime(machine)) members.Erase(machine);
+  }
+  return HasQuorum(members) && state_.link_states.AreConnected(members) ? members : component;
+}
+
+void Leadership::ProposeEpoch(const MachineSet& component) {
+  EpochRecord record{state_.registry.epoch + 1,
+                     state_.machine,
+                     writer_->GetClusterId(),
+                     follower_.GetReplica().GetCursor(),
+                     state_.link_states.MakeMemberRecords(component),
+                     drained_};
+  if (root_outages_.RecordProposal(record, state_.record,
+                                   state_.link_states.GetState(state_.machine), now_)) {
+    host_.Log(LogLevel::kWarning,
+              fmt::format("machine {} keeps losing all of its links and resigns as the root",
+                          state_.machine));
+    return ResignLeadership();
+  }
+  own_epoch_ = record.epoch;
+  const int rate_epoch_count = scheduler_ ? scheduler_->CountRateEpochs(now_) : 0;
+  scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines,
+                     rate_epoch_count, now_);
+  ProposeEntries({record}, {DescribeEpoch(state_, record)});
+}
+
+void Leadership::ProposeEntries(std::vector<LogEntry> entries,
+                                std::vector<EventDescription> events) {
+  for (const auto& [kind, level, message] : events) {
+    writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
+  }
+  proposed_events_ = std::move(events);
+  unwritten_entries_.assign(std::move_iterator(entries.begin()), std::move_iterator(entries.end()));
+  StartWrite();
+}
+
+void Leadership::StartWrite() {
+  proposed_hosts_.clear();
+  if (const auto* record = std::get_if<EpochRecord>(&unwritten_entries_.front())) {
+    for (const MachineId member : record->GetMembers().ToVector()) {
+      const HostAddress& address = state_.link_states.GetState(member).host;
+      if (!address.ip.empty()) proposed_hosts_[member] = address;
+    }
+  }
+  StoreRequest request = writer_->MakeTransaction(unwritten_entries_);
+  // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
+  for (const auto& [member, address] : proposed_hosts_) request.member_hosts.push_back(address);
+  if (!proposed_hosts_.empty()) request.reads.push_back({kFenceKeysBegin, kFenceKeysEnd});
+  store_call_.Start(std::move(request), now_);
+}
+
+void Leadership::RecordEvents(const std::vector<EventDescription>& events) {
+  for (const auto& [kind, level, message] : events) {
+    host_.Log(level, message);
+    if (writer_) writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
+  }
+}
+
+void Leadership::StopLeading() {
+  store_call_.Abandon();
+  reader_.reset();
+  writer_.reset();
+  scheduler_.reset();
+  unwritten_entries_.clear();
+  proposed_events_.clear();
+}
+
+void Leadership::ResignLeadership() {
+  StopLeading();
+  read_component_ = {};
+  resignation_time_ =
+      HasResigned() ? std::min(2 * resignation_time_, kMaxResignationTime) : kMinResignationTime;
+  probe_time_ = now_ + resignation_time_;
+  evaluation_time_ = now_ + kEvaluationDelay;
+}
+
+void Leadership::Poll(const LocalFacts& facts) {
+  if (store_call_.IsBusy()) {
+    if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
+    host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
+              fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
+                          kStoreTimeout / 1s, state_.machine));
+    ResignLeadership();
+  }
+  if (now_ >= evaluation_time_) EvaluateLinkStates();
+  if (now_ >= probe_time_ && !store_call_.IsBusy()) StartRead();
+  if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(facts);
+}
+
+Time Leadership::GetNextDeadline() const {
+  if (store_call_.IsBusy()) return store_call_.GetNextDeadline();
+  const Time deadline = std::min(probe_time_, evaluation_time_);
+  if (!IsLeading()) return deadline;
+  return std::min({deadline, scheduler_->GetNextDeadline(now_),
+                   CanPropose() ? writer_->GetFlushTime() : next_batch_time_});
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,73 @@
+#include "control/plane/link_state_flooder.h"
+
+namespace hulmesh {
+namespace {
+
+// The least time between two floods. A starting cluster has thousands of changes to batch.
+constexpr Duration kFloodInterval = std::chrono::milliseconds(2);
+constexpr Duration kStartFloodInterval = std::chrono::milliseconds(30);
+
+}  // namespace
+
+void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
+  state_.link_states.SetHostAddresses(std::move(addresses));
+  ScheduleFlood();
+}
+
+void LinkStateFlooder::HandleLinkUp(Port port) {
+  neighbor_epochs_[port] = 0;
+  silent_ports_.reset(port);
+  state_.link_states.HandleLinkUp(port);
+  ScheduleFlood();
+}
+
+void LinkStateFlooder::HandleLinkStates(Port port, const LinkStates& message) {
+  for (const LinkState& state : message.states) {
+    if (state_.link_states.MergeState(port, state)) ScheduleFlood();
+  }
+}
+
+void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
+  neighbor_epochs_[port] = std::max(neighbor_epochs_[port], epoch);
+}
+
+void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
+  LinkState local{.has_resigned = has_resigned,
+                  .has_available_worker = facts.has_available_worker,
+                  .has_busy_worker = facts.has_busy_worker,
+                  .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
+                  .compute_load = facts.published_compute_load};
+  for (Port port = 0; port < kPortCount; ++port) {
+    local.sessions[port] = monitor_.GetVerifiedSession(port);
+    local.capacities[port] = monitor_.GetCapacity(port);
+    if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
+  }
+  damper_.UpdateState(local, now_);
+  if (state_.link_states.SetLocalState(local)) ScheduleFlood();
+}
+
+void LinkStateFlooder::ScheduleFlood() {
+  flood_time_ =
+      last_flood_time_ + (state_.record.epoch == 0 ? kStartFloodInterval : kFloodInterval);
+}
+
+void LinkStateFlooder::Flood() {
+  flood_time_ = kNever;
+  last_flood_time_ = now_;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (monitor_.GetSession(port) == 0) continue;
+    const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
+    monitor_.SetInboundCapacity(
+        port, state_.link_states.GetState(neighbor.machine).capacities[neighbor.port]);
+    // A neighbor that had the epoch without the link states behind it would evict live members.
+    if (const LinkStates updates = state_.link_states.TakeUpdates(port); !updates.states.empty()) {
+      transport_.SendToNeighbor(port, EncodeControlMessage(updates), /*outlives_epoch=*/true);
+    }
+    if (neighbor_epochs_[port] >= state_.record.epoch) continue;
+    neighbor_epochs_[port] = state_.record.epoch;
+    transport_.SendToNeighbor(port, EncodeControlMessage(EpochAnnouncement{state_.record}),
+                              /*outlives_epoch=*/true);
+  }
+}
+
+}  // namespace hulmesh

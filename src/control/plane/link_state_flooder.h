@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "control/membership/link_damper.h"
+#include "control/plane/cluster_state.h"
+#include "control/plane/control_host.h"
+#include "dataplane/transport/link_monitor.h"
+#include "dataplane/transport/transport.h"
+
+namespace hulmesh {
+
+// Floods link states and epochs to all connected machines, members or not.
+class LinkStateFlooder {
+ public:
+  // The references must outlive the flooder. `now` is the node's clock.
+  LinkStateFlooder(ClusterState& state, Transport& transport, LinkMonitor& monitor, const Time& now)
+      : state_(state),
+        transport_(transport),
+        monitor_(monitor),
+        now_(now),
+        damper_(state.config.topology, state.machine) {}
+
+  void SetHostAddresses(std::vector<HostAddress> addresses);
+  void HandleLinkUp(Port port);
+  void HandleLinkSilent(Port port) { silent_ports_.set(port); }
+  void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
+  void HandleEpochBegin() {
+    damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
+  }
+  // Throws CorruptData.
+  void HandleLinkStates(Port port, const LinkStates& message);
+  // The neighbor behind `port` has announced `epoch`.
+  void RecordNeighborEpoch(Port port, Epoch epoch);
+  // Takes the flags of this machine's link state; the monitor has the rest.
+  void PublishLocalState(bool has_resigned, const LocalFacts& facts);
+
+  // Sends the link states that the neighbors lack, and then the epoch.
+  void Flood();
+  // Returns the time at which Flood should be called.
+  [[nodiscard]] Time GetNextDeadline() const { return flood_time_; }
+
+ private:
+  void ScheduleFlood();
+
+  ClusterState& state_;
+  Transport& transport_;
+  LinkMonitor& monitor_;
+  const Time& now_;
+  LinkDamper damper_;
+  std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
+  std::bitset<kPortCount> silent_ports_;
+  Time flood_time_ = kNever;
+  Time last_flood_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,93 @@
+#include "control/plane/status_builder.h"
+
+#include "control/plane/compute_speeds.h"
+#include "control/registry/attached_hosts.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::ptrdiff_t kMaxRecentStepCount = CommitTimes::kMaxStepCount;
+
+MachineSet FindSlowWorkers(int machine_count, std::span<const MachineTelemetry> telemetry) {
+  std::vector<ComputeLoad> loads(machine_count);
+  for (const MachineTelemetry& machine : telemetry) loads[machine.machine] = machine.compute_load;
+  return EstimateComputeSpeeds(loads).slow_hosts;
+}
+
+std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
+                                        const CommitTimes& commit_times) {
+  std::vector<StepStatus> steps;
+  for (auto outcome = outcomes.end() - std::min(std::ssize(outcomes), kMaxRecentStepCount);
+       outcome != outcomes.end(); ++outcome) {
+    steps.push_back({outcome->step, outcome->epoch, outcome->layer, outcome->IsCommitted(),
+                     outcome->totals.token_count, outcome->totals.refused_count,
+                     ConvertToSeconds(std::chrono::microseconds(outcome->timing.total) +
+                                      commit_times.GetDuration(outcome->step))});
+  }
+  return steps;
+}
+
+void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telemetry,
+              ClusterStatus& status) {
+  std::vector<LinkLoad> link_loads(state.view.link_capacities.size());
+  for (const auto& [machine, step, compute_load] : telemetry) {
+    std::ranges::copy(step.links, &link_loads[MakeLinkId(machine, 0)]);
+    if (!step.experts.empty()) status.expert_counts.resize(state.config.expert_count);
+    for (const ExpertLoad& load : step.experts)
+      status.expert_counts[load.expert] += load.token_count;
+  }
+  for (LinkId link = 0; link < link_loads.size(); ++link) {
+    if (!state.config.topology.HasLink(link)) continue;
+    const float capacity = state.view.link_capacities[link];
+    status.links.push_back(
+        {.link = link,
+         .is_live = capacity > 0,
+         .measured_fraction = capacity > 0 ? capacity : 1,
+         .step_bytes = link_loads[link].step_bytes,
+         .peak_queue_bytes = link_loads[link].peak_queue_bytes,
+         .step_fraction = static_cast<float>(link_loads[link].rate_permille) / 1000});
+  }
+}
+
+}  // namespace
+
+ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
+                          const CommitTimes& commit_times,
+                          std::span<const MachineTelemetry> telemetry, const ControlHost& host) {
+  const Registry& registry = state.registry;
+  ClusterStatus status{.epoch = state.record.epoch,
+                       .root = state.record.root,
+                       .members = state.view.members,
+                       .suspected = state.view.members - state.link_states.FindComponent(),
+                       .drained = state.record.drained,
+                       .decided_step_count = registry.decided_step_count,
+                       .placement_version = registry.placements.GetCurrent().version,
+                       .available_workers = state.view.members - state.absent_workers,
+                       .absent_workers = state.absent_workers &
+                                         registry.placements.GetCurrent().placement->GetAllHosts(),
+                       .slow_workers = FindSlowWorkers(state.config.GetMachineCount(), telemetry) &
+                                       state.view.members,
+                       .failed_step_count = registry.totals.failed_step_count,
+                       .token_count = registry.totals.token_count,
+                       .refused_token_count = registry.totals.refused_token_count,
+                       .step_times = replica.MakeHistogram(
+                           commit_times.GetDuration(registry.decided_step_count - 1)),
+                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
+                       .required_hosts = registry.placements.GetRequiredHosts(),
+                       .cluster_id = state.cluster_id};
+  for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
+    status.skipped_step_count += range.end - range.begin;
+  for (const ModelHosts& model : ListRequiredModels(registry)) {
+    // A model with fewer experts than the cluster lacks none unless a token picks one.
+    if (model.has_all_experts || model.has_mismatched_job)
+      status.model_hosts.push_back(model.group.serving_hosts & status.available_workers);
+  }
+  if (HasJobWithoutWorkers(registry)) status.model_hosts.emplace_back();
+  AddLoads(state, telemetry, status);
+  host.AddStatus(status);
+  // The counts include the copies on the suspected machines.
+  if (!status.suspected.IsEmpty()) status.result_counts.reset();
+  return status;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,494 @@
+#include "control/rebalancer/rebalancer.h"
+
+#include "control/commit/placement_coordinator.h"
+#include "control/plane/compute_speeds.h"
+#include "control/plane/expert_hosts.h"
+#include "control/registry/attached_hosts.h"
+#include "control/registry/replica_approval.h"
+#include "placer/host_lists.h"
+
+// journal/rebalancing.md has the measurements behind the constants.
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A layer's counts are collected after this share of a half-life.
+constexpr double kCheckedHalfLives = 0.25;
+constexpr Duration kCollectionInterval = 100ms;
+constexpr Duration kComputationPollInterval = 10ms;
+constexpr std::chrono::milliseconds kLoadTimeout = 10min;
+constexpr Duration kRetryDelay = 5s;  // After a change that was abandoned.
+constexpr Duration kMinRetryDelay = 100ms;
+// A command that computes a placement sends its next request within this time.
+constexpr Duration kYieldDelay = 2s;
+constexpr Duration kMinBackoffDelay = 10s;
+constexpr Duration kMaxBackoffDelay = 1h;
+// A host is in a crash loop if it stops serving again within this time, plus its latest backoff.
+constexpr Duration kCrashLoopInterval = 1min;
+constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries.
+
+// Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
+// other may be that of calls with few rows.
+std::vector<double> ComputeRowCosts(const ClusterConfig& config,
+                                    std::span<const ComputeLoad> loads) {
+  const ComputeSpeeds speeds = EstimateComputeSpeeds(loads);
+  if (!speeds.is_bound) return {};
+  const double rate =
+      config.link_bytes_per_second > 0 ? config.link_bytes_per_second : kUnlimitedBytesPerSecond;
+  const double token_nanoseconds =
+      1e9 * static_cast<double>(config.GetDispatchRowBytes() + config.GetResultRowBytes()) / rate;
+  std::vector<double> costs(loads.size(), speeds.median_row_nanoseconds / token_nanoseconds);
+  for (const MachineId host : speeds.slow_hosts.ToVector())
+    costs[host] = loads[host].row_nanoseconds / token_nanoseconds;
+  return costs;
+}
+
+// Removes the new replicas of the experts of `owners` from `repaired`, unless it has no others.
+void DeferReplicas(const MachineSet& owners, const std::map<int, HostLists>& initial,
+                   std::map<int, HostLists>& repaired) {
+  if (owners.IsEmpty()) return;
+  std::map<int, HostLists> reduced = repaired;
+  int move_count = 0;
+  for (auto& [layer, hosts] : reduced) {
+    const HostLists& initial_hosts = initial.at(layer);
+    for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
+      if (HasHostIn(initial_hosts[expert], owners) &&
+          !MachineSet(hosts[expert]).IsSubsetOf(MachineSet(initial_hosts[expert])))
+        hosts[expert] = initial_hosts[expert];
+    }
+    move_count += CountMoves(initial_hosts, hosts);
+  }
+  if (move_count > 0) repaired = std::move(reduced);
+}
+
+}  // namespace
+
+Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host)
+    : state_(state),
+      collector_(collector),
+      host_(host),
+      random_(state.incarnation),
+      layers_(state.config.layer_count, LayerSchedule(state.config)) {}
+
+Rebalancer::~Rebalancer() {
+  if (computation_) computation_->stop.request_stop();
+}
+
+void Rebalancer::HandleOutcome(const Outcome& outcome) {
+  if (state_.config.rebalance_slot_count == 0) return;
+  if (outcome.failure && outcome.failure->code == FailureCode::kModelMismatch && state_.IsRoot()) {
+    // A token fails its step, and is not refused, if only another model has its expert.
+    UpdateHosts();
+    needs_repair_ = true;
+  }
+  if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
+  layers_[outcome.layer].AddStep(outcome.totals.token_count);
+  if (!state_.IsRoot()) return;
+  UpdateHosts();
+  const ComputeSpeeds speeds = EstimateComputeSpeeds(state_.compute_loads);
+  if ((speeds.is_bound && !is_compute_bound_) || !speeds.slow_hosts.IsSubsetOf(slow_hosts_)) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+  is_compute_bound_ = speeds.is_bound;
+  slow_hosts_ = speeds.slow_hosts;
+  if (outcome.totals.refused_count > 0) needs_repair_ = true;
+}
+
+void Rebalancer::UpdateHosts() {
+  may_have_work_ = true;
+  live_hosts_ = GetServingHosts() | state_.busy_workers;
+  const PlacementVersion version = state_.registry.placements.GetCurrent().version;
+  bool has_changed = std::exchange(placement_version_, version) != version;
+  if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    std::erase_if(backoffs_,
+                  [](const auto& entry) { return entry.second.is_caused_by_other_host; });
+    serving_hosts_ = GetServingHosts();
+    drained_machines_ = state_.record.drained;
+    has_changed = true;
+  }
+  if (has_changed && !ListDeficientLayers().empty()) needs_repair_ = true;
+}
+
+void Rebalancer::Poll(Time now) {
+  deadline_ = kNever;
+  if (state_.config.rebalance_slot_count == 0) return;
+  if (computation_ && computation_->is_done) {
+    const std::shared_ptr<Computation> done = std::move(computation_);
+    may_have_work_ = true;
+    if (!done->effort) {
+      FinishRepair(*done);
+    } else if (!done->stop.stop_requested()) {
+      FinishSearch(*done->effort, *done);
+    }
+  }
+  YieldToOtherRequesters(now);
+  if (request_id_) FinishChange(now);
+  EndBackoffs(now);
+  if (now >= budget_repair_time_) {
+    budget_repair_time_ = kNever;
+    needs_repair_ = true;
+  }
+  if (!state_.IsRoot()) {
+    targets_.clear();
+    next_search_.reset();
+    serving_hosts_ = live_hosts_ = polled_hosts_ = {};
+    needs_repair_ = false;
+  }
+  UpdateCrashBackoffs(now);
+  if (!state_.IsRoot() || !state_.IsServing()) return;
+
+  const PlacementTable& table = state_.registry.placements;
+  const bool is_changing =
+      request_id_ || table.FindPrepared() != nullptr || table.FindRetiring() != nullptr;
+  const bool are_hosts_known = GetServingHosts() == serving_hosts_;
+  if (needs_repair_ && are_hosts_known && !is_changing) StartRepair();
+  if (next_search_ && !computation_ && are_hosts_known && !needs_repair_) {
+    StartSearch(next_search_->first, std::move(next_search_->second));
+    next_search_.reset();
+  }
+  if (!targets_.empty() && !is_changing) {
+    // After the loss of a host, the next change is a repair, and no repetition of the abandoned
+    // one.
+    const Time change_time = request_hosts_.IsSubsetOf(GetServingHosts())
+                                 ? std::max(next_change_time_, retry_time_)
+                                 : next_change_time_;
+    if (now >= change_time) {
+      RequestNextChange(now);
+    } else {
+      deadline_ = change_time;
+    }
+  }
+  if (may_have_work_ && !is_collecting_ && !next_search_) {
+    if (now >= next_collection_time_) {
+      CollectNextStatistics(now);
+    } else {
+      deadline_ = std::min(deadline_, next_collection_time_);
+    }
+  }
+  if (computation_) deadline_ = std::min(deadline_, now + kComputationPollInterval);
+  deadline_ = std::min(deadline_, budget_repair_time_);
+}
+
+void Rebalancer::YieldToOtherRequesters(Time now) {
+  const PlacementTable& table = state_.registry.placements;
+  const std::vector<PlacementResult>& results = table.GetResults();
+  for (auto result = results.rbegin();
+       result != results.rend() && result->request_id != polled_result_id_; ++result) {
+    if (result->error == kOutdatedBasisError)
+      next_change_time_ = std::max(next_change_time_, now + kYieldDelay);
+  }
+  if (!results.empty()) polled_result_id_ = results.back().request_id;
+  if (std::exchange(polled_version_, table.GetCurrent().version) == table.GetCurrent().version)
+    return;
+  const PlacementResult* result = request_id_ ? table.FindResult(*request_id_) : nullptr;
+  if (result != nullptr && result->error.empty()) return;
+  next_change_time_ = std::max(next_change_time_, now + kYieldDelay);
+  if (!targets_.empty()) DiscardTargets();
+}
+
+void Rebalancer::HandleReply(const RequestReply& reply, Time now) {
+  for (const MachineId machine : reply.failed_hosts.ToVector()) {
+    LoadBackoff& backoff = backoffs_[machine];
+    backoff.delay = std::clamp(2 * backoff.delay, kMinBackoffDelay, kMaxBackoffDelay);
+    backoff.end_time = now + backoff.delay;
+    backoff.is_caused_by_other_host = reply.has_outdated_replicas;
+    DiscardTargets();
+  }
+}
+
+void Rebalancer::EndBackoffs(Time now) {
+  for (auto& [machine, backoff] : backoffs_) {
+    if (!backoff.end_time || now < *backoff.end_time) continue;
+    backoff.end_time.reset();
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    needs_repair_ = may_have_work_ = true;
+  }
+}
+
+void Rebalancer::UpdateCrashBackoffs(Time now) {
+  if (polled_hosts_ != live_hosts_) {
+    for (const MachineId host : (polled_hosts_ - live_hosts_).ToVector()) {
+      const auto [entry, is_first_crash] = crash_backoffs_.try_emplace(host);
+      CrashBackoff& backoff = entry->second;
+      const Duration interval = now - std::exchange(backoff.crash_time, now);
+      if (is_first_crash || interval > kCrashLoopInterval + backoff.delay) {
+        backoff.delay = {};
+        continue;
+      }
+      backoff.delay = std::clamp(backoff.delay + 2 * interval, kMinBackoffDelay, kMaxBackoffDelay);
+      backoff.end_time = now + backoff.delay;
+    }
+    polled_hosts_ = live_hosts_;
+  }
+  for (auto& [host, backoff] : crash_backoffs_) {
+    if (!backoff.end_time || now < *backoff.end_time) continue;
+    backoff.end_time.reset();
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+}
+
+void Rebalancer::DiscardTargets() {
+  for (const auto& [layer, target] : std::exchange(targets_, {})) layers_[layer].RequestSearch();
+  needs_repair_ = may_have_work_ = true;
+}
+
+MachineSet Rebalancer::GetServingHosts() const { return FindWorkingHosts(state_); }
+
+bool Rebalancer::ExceedsBudget(const HostLists& hosts) const {
+  return CountReplicas(hosts) > state_.config.rebalance_slot_count;
+}
+
+HostLists Rebalancer::GetHosts(int layer) const {
+  return state_.registry.placements.GetCurrent().placement->ListLiveHosts(
+      layer, MachineSet::MakeFull(state_.config.GetMachineCount()));
+}
+
+std::vector<HostGroup> Rebalancer::ListHostGroups() const {
+  std::vector<HostGroup> groups = host_.ListTwoCallRanks();
+  std::ranges::copy(ListModelGroups(state_), std::back_inserter(groups));
+  // Their workers may be restarting, and no replica of another model replaces theirs.
+  std::ranges::copy(ListDetachedModels(state_.registry), std::back_inserter(groups));
+  return groups;
+}
+
+HostConstraints Rebalancer::MakeConstraints() const {
+  const ClusterConfig& config = state_.config;
+  HostConstraints constraints{GetServingHosts() - state_.record.drained,
+                              std::vector<int>(config.GetMachineCount()),
+                              config.rebalance_slot_count};
+  std::vector<HostGroup> groups = ListHostGroups();
+  for (HostGroup& group : groups) group.serving_hosts = group.serving_hosts - state_.record.drained;
+  constraints.redundancy = RedundancyRule(config, constraints.available_hosts, std::move(groups));
+  constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
+  for (const MachineId machine : constraints.available_hosts.ToVector()) {
+    const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
+    const int worker_limit = worker.client.LoadsOnRequest() ? worker.client.expert_slot_count : 0;
+    constraints.slot_limits[machine] =
+        config.expert_mode == ExpertMode::kBuiltin ? INT_MAX : worker_limit;
+  }
+  for (const auto& [machine, backoff] : backoffs_) {
+    if (backoff.end_time) constraints.slot_limits[machine] = 0;
+  }
+  return constraints;
+}
+
+HostConstraints Rebalancer::MakeSearchConstraints() const {
+  HostConstraints constraints = MakeConstraints();
+  // A two-call job cannot use a replica outside its ranks.
+  MachineSet targets = constraints.available_hosts;
+  for (const HostGroup& job : host_.ListTwoCallRanks()) targets = targets & job.serving_hosts;
+  if (targets.IsEmpty()) targets = constraints.available_hosts;
+  MachineSet stable_targets = targets;
+  for (const auto& [host, backoff] : crash_backoffs_) {
+    if (backoff.end_time) stable_targets.Erase(host);
+  }
+  // After restarts of most hosts, only a search spreads the experts that repairs have concentrated.
+  if (2 * stable_targets.GetCount() >= targets.GetCount()) targets = stable_targets;
+  for (const MachineId machine : (constraints.available_hosts - targets).ToVector())
+    constraints.slot_limits[machine] = 0;
+  return constraints;
+}
+
+std::optional<Rebalancer::DueSearch> Rebalancer::FindDueSearch() const {
+  std::optional<DueSearch> most_urgent;
+  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+    const std::optional<SearchEffort> effort = layers_[layer].GetDueSearch();
+    if (!effort || targets_.contains(layer)) continue;
+    if (!most_urgent || *effort < most_urgent->effort) most_urgent = {*effort, layer};
+  }
+  return most_urgent;
+}
+
+void Rebalancer::StopFullSearch() {
+  if (computation_ && computation_->effort == SearchEffort::kFull)
+    computation_->stop.request_stop();
+}
+
+// The experts of a drained machine are left to `hulmesh drain`.
+std::vector<int> Rebalancer::ListDeficientLayers() const {
+  const RedundancyRule rule = MakeConstraints().redundancy;
+  const Placement& placement = *state_.registry.placements.GetCurrent().placement;
+  const std::vector<HostGroup> groups = ListHostGroups();
+  const auto lacks_group = [&](const std::vector<MachineId>& hosts) {
+    return std::ranges::any_of(
+        groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
+  };
+  std::vector<int> layers;
+  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+    const HostLists all_hosts = GetHosts(layer);
+    if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
+                             [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
+        std::ranges::any_of(all_hosts, lacks_group) ||
+        (!targets_.contains(layer) && ExceedsBudget(all_hosts))) {
+      layers.push_back(layer);
+    }
+  }
+  return layers;
+}
+
+void Rebalancer::StartRepair() {
+  if (computation_ && computation_->stop.stop_requested()) return;
+  const HostConstraints constraints = MakeConstraints();
+  const std::vector<int> layers = ListDeficientLayers();
+  needs_repair_ = !layers.empty() && std::ranges::max(constraints.slot_limits) > 0;
+  if (!needs_repair_) return;
+  if (computation_) {
+    computation_->stop.request_stop();
+    return;
+  }
+  needs_repair_ = false;
+  auto computation = std::make_shared<Computation>();
+  std::map<int, std::vector<double>> pick_rates;
+  for (const int layer : layers) {
+    computation->initial_hosts[layer] = GetHosts(layer);
+    pick_rates[layer] = layers_[layer].GetPickRates();
+  }
+  StartComputation(std::move(computation),
+                   [constraints, pick_rates](const MachineGraph& graph, Computation& result) {
+                     for (const auto& [layer, hosts] : result.initial_hosts) {
+                       result.repaired_hosts[layer] =
+                           ReplaceLostHosts(graph, hosts, pick_rates.at(layer), constraints);
+                     }
+                   });
+}
+
+// Counts, which may show a new peak, take turns with the full searches.
+void Rebalancer::CollectNextStatistics(Time now) {
+  const auto least_known =
+      std::ranges::max_element(layers_, {}, &LayerSchedule::GetUncheckedHalfLives);
+  const bool needs_counts = least_known->GetUncheckedHalfLives() >= kCheckedHalfLives;
+  const std::optional<DueSearch> due = computation_ ? std::nullopt : FindDueSearch();
+  if (due && (due->effort == SearchEffort::kReplicaCounts || !needs_counts || has_new_counts_)) {
+    has_new_counts_ = false;
+    collector_.CollectDemand(due->layer, true, [this, due = *due](DemandStatistics statistics) {
+      is_collecting_ = false;
+      next_search_ = {due, std::move(statistics)};
+    });
+  } else if (needs_counts) {
+    const auto layer = static_cast<int>(least_known - layers_.begin());
+    collector_.CollectDemand(layer, false, [this, layer](const DemandStatistics& statistics) {
+      is_collecting_ = false;
+      has_new_counts_ = true;
+      const auto target = targets_.find(layer);
+      layers_[layer].SetCounts(statistics,
+                               target == targets_.end() ? GetHosts(layer) : target->second);
+      if (layers_[layer].GetDueSearch() != SearchEffort::kReplicaCounts) return;
+      StopFullSearch();
+      next_collection_time_ = {};
+    });
+  } else {
+    may_have_work_ = false;
+    return;
+  }
+  is_collecting_ = true;
+  next_collection_time_ = now + kCollectionInterval;
+}
+
+void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) {
+  if (layers_[due.layer].GetDueSearch() != due.effort || targets_.contains(due.layer)) return;
+  auto computation = std::make_shared<Computation>();
+  computation->effort = due.effort;
+  computation->initial_hosts[due.layer] = GetHosts(due.layer);
+  StartComputation(std::move(computation),
+                   [&config = state_.config, due, statistics = std::move(statistics),
+                    constraints = MakeSearchConstraints(),
+                    seed = random_.DrawBits()](const MachineGraph& graph, Computation& result) {
+                     result.proposal =
+                         ProposeHosts(config, graph, result.initial_hosts.at(due.layer), statistics,
+                                      constraints, due.effort, seed, result.stop.get_token());
+                   });
+}
+
+void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
+                                  ComputeFunction compute) {
+  computation_ = computation;
+  host_.RunInBackground([&topology = state_.config.topology, members = state_.view.members,
+                         computation = std::move(computation), compute = std::move(compute)] {
+    compute(MachineGraph(topology, members), *computation);
+    computation->is_done = true;
+  });
+}
+
+void Rebalancer::FinishRepair(Computation& computation) {
+  // A change that replicates their experts may be abandoned, so the other repairs precede it.
+  DeferReplicas(FindPossiblyModifiedHosts(state_.registry) - GetServingHosts(),
+                computation.initial_hosts, computation.repaired_hosts);
+  int move_count = 0;
+  for (auto& [layer, hosts] : computation.repaired_hosts) {
+    const HostLists& initial_hosts = computation.initial_hosts.at(layer);
+    if (hosts == initial_hosts || GetHosts(layer) != initial_hosts) continue;
+    move_count += CountMoves(initial_hosts, hosts);
+    targets_[layer] = std::move(hosts);
+  }
+  if (move_count > 0) {
+    host_.Log(LogLevel::kInfo,
+              fmt::format("rebalancing: {} new replicas replace unavailable ones", move_count));
+  }
+}
+
+void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
+  const auto& [layer, hosts] = *computation.initial_hosts.begin();
+  // An operator may have applied another placement meanwhile.
+  if (GetHosts(layer) != hosts) return;
+  if (!layers_[layer].FinishSearch(effort, hosts, computation.proposal)) return;
+  LayerProposal& proposal = computation.proposal.value();
+  host_.Log(LogLevel::kInfo,
+            fmt::format("rebalancing: {} moves in layer {}, for a predicted {:.0f}% fewer bytes on "
+                        "the busiest link",
+                        proposal.move_count, layer, 100 * proposal.GetGain()));
+  targets_[layer] = std::move(proposal.hosts);
+}
+
+void Rebalancer::RequestNextChange(Time now) {
+  const HostConstraints constraints = MakeConstraints();
+  const auto is_available = [&](MachineId host) {
+    return constraints.available_hosts.Contains(host);
+  };
+  const std::vector<HostGroup> groups = ListHostGroups();
+  std::vector<HostLists> layers;
+  for (int layer = 0; layer < std::ssize(layers_); ++layer) layers.push_back(GetHosts(layer));
+  for (auto entry = targets_.begin(); entry != targets_.end();) {
+    HostLists& hosts = layers[entry->first];
+    HostLists next =
+        PlanNextChange(hosts, entry->second, constraints.slot_limits, constraints.redundancy);
+    // A host that has failed since the search must not become an expert's only one.
+    for (std::size_t expert = 0; expert < next.size(); ++expert) {
+      if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
+    }
+    KeepLastHosts(hosts, groups, next);
+    if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
+    entry = next == hosts ? targets_.erase(entry) : std::next(entry);
+    hosts = std::move(next);
+  }
+  may_have_work_ = true;
+  if (targets_.empty()) return;
+  request_id_ = random_.DrawBits();
+  request_hosts_ = GetServingHosts();
+  retry_time_ = {};
+  host_.RequestPlacement(
+      {*request_id_, kLoadTimeout.count(),
+       MakePlacementRows(layers, state_.config.GetMachineCount()),
+       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained},
+       /*is_automatic=*/true});
+}
+
+void Rebalancer::FinishChange(Time now) {
+  const PlacementResult* result = state_.registry.placements.FindResult(request_id_.value());
+  if (result == nullptr && state_.IsRoot()) return;
+  request_id_.reset();
+  if (result == nullptr || result->error.empty()) {
+    retry_delay_ = {};
+    return;
+  }
+  DiscardTargets();
+  if (result->error == kOutdatedBasisError) return;
+  host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
+  // The next target omits a host that does not serve, unless that has returned.
+  const bool has_lost_host = result->error.find(kLostHostErrorText) != std::string::npos;
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kRetryDelay);
+  retry_time_ = now + (has_lost_host ? retry_delay_ : kRetryDelay);
+}
+
+}  // namespace hulmesh

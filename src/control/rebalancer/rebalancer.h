@@ -1,0 +1,131 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/log_level.h"
+#include "control/rebalancer/demand_collector.h"
+#include "control/rebalancer/layer_schedule.h"
+
+namespace hulmesh {
+
+// What a Rebalancer needs from its node. No method calls back into it.
+class RebalancerHost {
+ public:
+  virtual ~RebalancerHost() = default;
+  // Runs `task` outside the event loop. The previous task has ended.
+  virtual void RunInBackground(std::function<void()> task) = 0;
+  // Passes the request to the root, as a client would. Its result appears in the registry.
+  virtual void RequestPlacement(const ApplyPlacementRequest& request) = 0;
+  // Returns the world and JobStatus::two_call_ranks of each job that has such ranks.
+  [[nodiscard]] virtual std::vector<HostGroup> ListTwoCallRanks() const = 0;
+  virtual void Log(LogLevel level, std::string_view message) = 0;
+};
+
+// Moves and replicates experts while the cluster serves. It acts on the root only, as an ordinary
+// requester of placements, and has no state that a new root would miss.
+class Rebalancer {
+ public:
+  // The references must outlive the rebalancer, and `collector` must call no handler after that.
+  Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host);
+  Rebalancer(const Rebalancer&) = delete;
+  Rebalancer& operator=(const Rebalancer&) = delete;
+  ~Rebalancer();
+
+  void HandleOutcome(const Outcome& outcome);
+  // Takes the root's answer to a request of RebalancerHost::RequestPlacement.
+  void HandleReply(const RequestReply& reply, Time now);
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
+
+ private:
+  // Owned by the background task too, so that it can outlive the rebalancer.
+  struct Computation {
+    std::stop_source stop;
+    std::optional<SearchEffort> effort;      // Empty for the replacement of lost hosts.
+    std::map<int, HostLists> initial_hosts;  // Of one layer for a search.
+    std::map<int, HostLists> repaired_hosts;
+    std::optional<LayerProposal> proposal;
+    std::atomic<bool> is_done = false;
+  };
+  struct DueSearch {
+    SearchEffort effort = SearchEffort::kFull;
+    int layer = 0;
+  };
+  // A worker whose load has failed gets no further expert for a time.
+  struct LoadBackoff {
+    Duration delay{};
+    std::optional<Time> end_time;
+    bool is_caused_by_other_host = false;  // It ends when the serving hosts change.
+  };
+  // A host that stops serving repeatedly gets no expert from a search for a time.
+  struct CrashBackoff {
+    Time crash_time{};  // The latest one.
+    Duration delay{};
+    std::optional<Time> end_time;
+  };
+  using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
+
+  [[nodiscard]] MachineSet GetServingHosts() const;
+  [[nodiscard]] HostLists GetHosts(int layer) const;
+  [[nodiscard]] std::vector<HostGroup> ListHostGroups() const;
+  [[nodiscard]] HostConstraints MakeConstraints() const;
+  [[nodiscard]] HostConstraints MakeSearchConstraints() const;
+  [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
+  [[nodiscard]] bool ExceedsBudget(const HostLists& hosts) const;
+  // Returns the layers with an expert that has too few serving hosts, or with too many replicas.
+  [[nodiscard]] std::vector<int> ListDeficientLayers() const;
+  // Notes which machines serve, and whether that or the placement calls for a repair.
+  void UpdateHosts();
+  void StopFullSearch();
+  void StartRepair();
+  void CollectNextStatistics(Time now);
+  void StartSearch(const DueSearch& due, DemandStatistics statistics);
+  void StartComputation(std::shared_ptr<Computation> computation, ComputeFunction compute);
+  void FinishRepair(Computation& computation);
+  void FinishSearch(SearchEffort effort, Computation& computation);
+  void RequestNextChange(Time now);
+  void FinishChange(Time now);
+  void YieldToOtherRequesters(Time now);
+  void EndBackoffs(Time now);
+  void UpdateCrashBackoffs(Time now);
+  void DiscardTargets();
+
+  const ClusterState& state_;
+  DemandSource& collector_;
+  RebalancerHost& host_;
+  SplitMix random_;
+  std::vector<LayerSchedule> layers_;
+  // As of the latest step that has committed, or failed for a worker's model. Machines and workers
+  // that leave an idle cluster cause no moves.
+  MachineSet serving_hosts_;
+  MachineSet drained_machines_;
+  bool is_compute_bound_ = false;
+  MachineSet slow_hosts_;
+  PlacementVersion placement_version_ = 0;
+  bool needs_repair_ = false;
+  bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.
+  bool is_collecting_ = false;
+  bool has_new_counts_ = false;  // The latest collection was one of counts.
+  std::optional<std::pair<DueSearch, DemandStatistics>> next_search_;
+  std::shared_ptr<Computation> computation_;
+  std::map<int, HostLists> targets_;  // Per layer, until its changes are complete.
+  std::optional<std::uint64_t> request_id_;
+  PlacementVersion polled_version_ = 0;
+  std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.
+  std::map<MachineId, LoadBackoff> backoffs_;
+  std::map<MachineId, CrashBackoff> crash_backoffs_;
+  MachineSet live_hosts_;    // `serving_hosts_`, and the workers that were busy at that time.
+  MachineSet polled_hosts_;  // The value of `live_hosts_` in UpdateCrashBackoffs.
+  Time next_collection_time_{};
+  Time next_change_time_{};
+  Time budget_repair_time_ = kNever;  // The next attempt to remove replicas above the budget.
+  Duration retry_delay_{};            // Doubles with each consecutive abandoned change.
+  Time retry_time_{};                 // After an abandoned change.
+  MachineSet request_hosts_;          // Those that served when the latest change was requested.
+  Time deadline_ = kNever;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "control/registry/abandoned_calls.h"
+#include "control/registry/job.h"
+
+namespace hulmesh {
+
+// The jobs that have not ended, as a function of the log.
+class JobTable {
+ public:
+  // Both return nullptr if there is none. The pointers are valid until the next change.
+  [[nodiscard]] const Job* FindJob(JobId id) const;
+  [[nodiscard]] const Job* FindCurrentJob(std::uint64_t group) const;
+  [[nodiscard]] const std::vector<Job>& GetJobs() const { return jobs_; }  // Ascending by id.
+  [[nodiscard]] JobId GetNextJobId() const { return next_job_id_; }
+
+  // True if the call has an outcome, or belongs to a job that has ended.
+  [[nodiscard]] bool IsDecided(const CallId& call) const;
+  [[nodiscard]] bool HasDispatched(JobId job) const;
+  // Returns the active and joining ranks of a job that has dispatched, and else none.
+  [[nodiscard]] MachineSet GetTwoCallRanks(const Job& job) const;
+  // Returns a connected client for which the placement must not change, or nullptr.
+  [[nodiscard]] const ClientDescription* FindFixedPlacementClient() const;
+
+  void ApplyEntry(const JobCreated& entry, const MachineSet& members);
+  void ApplyEntry(const JobDispatched& entry) { two_call_jobs.push_back(entry.job); }
+  void ApplyEntry(const JobEnded& entry);
+  // For a recovery of the log. Any job below `next_job_id` then counts as ended.
+  void EndAllJobs(JobId next_job_id) {
+    jobs_.clear();
+    two_call_jobs.clear();
+    next_job_id_ = next_job_id;
+  }
+  void EvictRanks(const MachineSet& members);
+  // Requires that the job exists.
+  [[nodiscard]] Job& GetJob(JobId id);
+
+ private:
+  std::vector<Job> jobs_;
+  JobId next_job_id_ = 1;
+
+ public:
+  HULMESH_FIELDS(jobs_, next_job_id_)
+  // Trailing fields of the snapshot.
+  AbandonedCalls abandoned_calls;
+  std::vector<JobId> two_call_jobs;
+};
+
+}  // namespace hulmesh

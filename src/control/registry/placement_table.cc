@@ -1,0 +1,241 @@
+#include "control/registry/placement_table.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+// A repeated request arrives within its timeout, and so long before this many others have ended.
+constexpr std::size_t kMaxResultCount = 64;
+
+}  // namespace
+
+PlacementRows ListHostedExperts(std::span<const Placement* const> placements, MachineId machine,
+                                int machine_count) {
+  std::size_t row_count = 1;
+  for (const Placement* placement : placements) {
+    row_count = std::max(row_count, placement->GetRows().size());
+  }
+  PlacementRows hosted_rows(row_count);
+  for (std::size_t layer = 0; layer < row_count; ++layer) {
+    std::vector<ExpertId>& experts = hosted_rows[layer];
+    for (const Placement* placement : placements) {
+      const PlacementRows& rows = placement->GetRows();
+      const std::span<const ExpertId> row = rows[rows.size() == 1 ? 0 : layer];
+      const std::size_t slot_count = row.size() / machine_count;
+      const auto slots = row.subspan(machine * slot_count, slot_count);
+      experts.insert(experts.end(), slots.begin(), slots.end());
+    }
+    std::erase(experts, kNoExpert);
+    std::ranges::sort(experts);
+    experts.erase(std::unique(experts.begin(), experts.end()), experts.end());
+  }
+  return hosted_rows;
+}
+
+void PlacementTable::BindConfig(const ClusterConfig& config) {
+  config_ = &config;
+  current_ = BuildPlacement(stored_current_);
+  other_ = phase_ == Phase::kStable ? VersionedPlacement{} : BuildPlacement(stored_other_);
+}
+
+VersionedPlacement PlacementTable::BuildPlacement(const StoredPlacement& stored) const {
+  return {stored.version,
+          std::make_shared<Placement>(stored.version == 0 ? config_->placement : stored.rows,
+                                      config_->GetMachineCount(), config_->expert_count,
+                                      config_->layer_count)};
+}
+
+const VersionedPlacement* PlacementTable::FindPrepared() const {
+  return phase_ == Phase::kPrepared ? &other_ : nullptr;
+}
+
+const VersionedPlacement* PlacementTable::FindRetiring() const {
+  return phase_ == Phase::kRetiring ? &other_ : nullptr;
+}
+
+PlacementRows PlacementTable::GetRequiredExperts(MachineId machine) const {
+  std::vector<const Placement*> placements{current_.placement.get()};
+  if (phase_ != Phase::kStable) placements.push_back(other_.placement.get());
+  return ListHostedExperts(placements, machine, config_->GetMachineCount());
+}
+
+MachineSet PlacementTable::GetRequiredHosts() const {
+  const MachineSet& hosts = current_.placement->GetAllHosts();
+  return phase_ == Phase::kStable ? hosts : hosts | other_.placement->GetAllHosts();
+}
+
+const PlacementResult* PlacementTable::FindResult(std::uint64_t request_id) const {
+  const auto found = std::ranges::find(results_, request_id, &PlacementResult::request_id);
+  return found == results_.end() ? nullptr : &*found;
+}
+
+const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
+  const StoredPlacement& stored = before_drain_ ? *before_drain_ : stored_current_;
+  return stored.version == 0 ? config_->placement : stored.rows;
+}
+
+std::shared_ptr<const Placement> PlacementTable::BuildPlacementBeforeDrain() const {
+  return before_drain_ ? BuildPlacement(*before_drain_).placement : current_.placement;
+}
+
+bool PlacementTable::IsPreparationComputed() const {
+  return last_computed_request && last_computed_request->request_id == preparation_.request_id;
+}
+
+void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& workers) {
+  if (drained.IsEmpty()) {
+    before_drain_.reset();
+  } else if (!before_drain_) {
+    before_drain_ = stored_current_;
+    has_only_drain_changes = true;
+  } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
+    const auto original = BuildPlacementBeforeDrain();
+    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
+  }
+  drained_machines = drained;
+}
+
+// A drain gives its machines' experts to workers that can load them, where each may displace one
+// redundant replica. It does the same for the experts of absent hosts, which the log does not
+// identify, so those are explained only if no other request has changed the placement.
+bool PlacementTable::HasUnrelatedChange(const Placement& original,
+                                        const WorkerTable& workers) const {
+  const int machine_count = config_->GetMachineCount();
+  const Placement* const current = current_.placement.get();
+  const std::size_t row_count = std::max(original.GetRows().size(), current->GetRows().size());
+  std::vector<HostLists> drained_hosts(row_count);
+  for (std::size_t row = 0; row < row_count; ++row)
+    drained_hosts[row] = original.ListLiveHosts(static_cast<int>(row), drained_machines);
+  const MachineSet assigned_machines = workers.GetAssignedMachines();
+  for (const MachineId machine :
+       (MachineSet::MakeFull(machine_count) - drained_machines).ToVector()) {
+    const PlacementRows old_rows = ListHostedExperts(std::array{&original}, machine, machine_count);
+    const PlacementRows new_rows = ListHostedExperts(std::array{current}, machine, machine_count);
+    const bool can_load = !assigned_machines.Contains(machine) ||
+                          workers.GetWorker(machine).client.expert_slot_count != 0;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::vector<ExpertId>& old_experts = old_rows[row % old_rows.size()];
+      const std::vector<ExpertId>& new_experts = new_rows[row % new_rows.size()];
+      const auto is_explained = [&](ExpertId expert) {
+        return std::ranges::binary_search(old_experts, expert) ||
+               (can_load && (has_only_drain_changes || !drained_hosts[row][expert].empty()));
+      };
+      if (new_experts.size() < old_experts.size() ||
+          !std::ranges::all_of(new_experts, is_explained))
+        return true;
+    }
+  }
+  return false;
+}
+
+// A drained machine keeps exactly its original experts, for which a worker may have started.
+void PlacementTable::UpdateRowsBeforeDrain(const Placement& original) {
+  const int machine_count = config_->GetMachineCount();
+  const Placement& current = *current_.placement;
+  const std::size_t row_count = std::max(original.GetRows().size(), current.GetRows().size());
+  // The experts by row and machine.
+  std::vector hosted_experts(row_count, PlacementRows(machine_count));
+  std::size_t slot_count = 1;
+  for (int row = 0; row < std::ssize(hosted_experts); ++row) {
+    for (int expert = 0; expert < config_->expert_count; ++expert) {
+      const MachineSet original_hosts(original.GetHosts(row, expert));
+      const MachineSet hosts = (MachineSet(current.GetHosts(row, expert)) - drained_machines) |
+                               (original_hosts & drained_machines);
+      for (const MachineId host : (hosts.IsEmpty() ? original_hosts : hosts).ToVector()) {
+        hosted_experts[row][host].push_back(static_cast<ExpertId>(expert));
+        slot_count = std::max(slot_count, hosted_experts[row][host].size());
+      }
+    }
+  }
+  PlacementRows rows(row_count);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (const std::vector<ExpertId>& experts : hosted_experts[row]) {
+      rows[row].insert(rows[row].end(), experts.begin(), experts.end());
+      rows[row].insert(rows[row].end(), slot_count - experts.size(), kNoExpert);
+    }
+  }
+  before_drain_ = {stored_current_.version, std::move(rows)};
+  has_only_drain_changes = true;
+}
+
+void PlacementTable::ApplyEntry(const PlacementComputed& entry, LogPosition /*position*/) {
+  last_computed_request = entry;
+}
+
+void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*position*/) {
+  if (entry.row_count != 0) {
+    staged_rows_ = entry.starts_from_current
+                       ? stored_current_.rows
+                       : PlacementRows(entry.row_count, std::vector(entry.row_length, kNoExpert));
+  }
+  for (const SlotRun& run : entry.runs) {
+    // Version 0.3.0 could record such runs. Without rows, the PlacementPrepared is abandoned.
+    if (run.row >= staged_rows_.size() ||
+        run.first_slot + run.experts.size() > staged_rows_[run.row].size()) {
+      return staged_rows_.clear();
+    }
+    std::ranges::copy(run.experts, staged_rows_[run.row].begin() + run.first_slot);
+  }
+}
+
+void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kStable, "position={} prepares a second placement", position);
+  StoredPlacement stored{last_version_ + 1, std::exchange(staged_rows_, {})};
+  try {
+    other_ = BuildPlacement(stored);
+  } catch (const InvalidArgument& error) {
+    // Version 0.3.0 could record invalid rows. All machines stopped here, so no Switch follows.
+    return AppendResult({entry.request_id, error.what()});
+  }
+  phase_ = Phase::kPrepared;
+  preparation_ = entry;
+  last_version_ = stored.version;
+  stored_other_ = std::move(stored);
+  change_position_ = position;
+}
+
+void PlacementTable::ApplyEntry(const PlacementSwitched& /*entry*/, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kPrepared, "position={} switches to no placement", position);
+  if (!IsPreparationComputed() || !last_computed_request->is_for_drain)
+    has_only_drain_changes = false;
+  phase_ = Phase::kRetiring;
+  std::swap(stored_current_, stored_other_);
+  std::swap(current_, other_);
+  change_position_ = position;
+  AppendResult({preparation_.request_id});
+}
+
+void PlacementTable::ApplyEntry(const PlacementAbandoned& entry, LogPosition position) {
+  staged_rows_.clear();
+  if (phase_ == Phase::kPrepared && entry.request_id == preparation_.request_id) {
+    EndChange(position);
+  }
+  AppendResult({entry.request_id, entry.error});
+}
+
+void PlacementTable::ApplyEntry(const PlacementRetired& /*entry*/, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kRetiring, "position={} retires no placement", position);
+  EndChange(position);
+}
+
+void PlacementTable::ApplyEntry(const FormatUpgraded& entry, LogPosition position) {
+  last_version_ = entry.placement_version;
+  stored_current_ = {entry.placement_version, entry.placement};
+  current_ = BuildPlacement(stored_current_);
+  change_position_ = position;
+}
+
+void PlacementTable::EndChange(LogPosition position) {
+  phase_ = Phase::kStable;
+  stored_other_ = {};
+  other_ = {};
+  change_position_ = position;
+}
+
+void PlacementTable::AppendResult(PlacementResult result) {
+  if (results_.size() == kMaxResultCount) results_.erase(results_.begin());
+  results_.push_back(std::move(result));
+}
+
+}  // namespace hulmesh

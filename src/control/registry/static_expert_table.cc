@@ -1,0 +1,110 @@
+#include "control/registry/static_expert_table.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+
+namespace hulmesh {
+namespace {
+
+// Applies `set_operation` to each layer's sorted experts. A single row stands for all layers.
+PlacementRows CombineExperts(const PlacementRows& left, const PlacementRows& right,
+                             const auto& set_operation) {
+  PlacementRows rows(std::max(left.size(), right.size()));
+  for (std::size_t row = 0; row < rows.size(); ++row)
+    set_operation(left[row % left.size()], right[row % right.size()],
+                  std::back_inserter(rows[row]));
+  return rows;
+}
+
+}  // namespace
+
+bool StaticExpertTable::LacksExpert(ClientId client, MachineId machine, const Placement& placement,
+                                    int machine_count) const {
+  if (machine >= workers_.size() || workers_[machine].client != client) return false;
+  const PlacementRows& loaded = workers_[machine].experts;
+  const PlacementRows required = ListHostedExperts(std::array{&placement}, machine, machine_count);
+  for (std::size_t row = 0; row < std::max(loaded.size(), required.size()); ++row) {
+    if (!std::ranges::includes(loaded[row % loaded.size()], required[row % required.size()]))
+      return true;
+  }
+  return false;
+}
+
+PlacementRows StaticExpertTable::ComputeRowsToRestore(const PlacementTable& placements,
+                                                      const WorkerTable& workers,
+                                                      const MachineSet& members) const {
+  PlacementRows rows = placements.GetRowsBeforeDrain();
+  // A worker that has started since a machine left is in `workers` only for its other ranks.
+  std::set<ClientId> latest_clients;
+  for (const MachineId machine : workers.GetAssignedMachines().ToVector())
+    latest_clients.insert(workers.GetWorker(machine).client.id);
+  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
+    if (members.Contains(machine) || placements.drained_machines.Contains(machine) ||
+        !latest_clients.contains(workers_[machine].client))
+      continue;
+    const PlacementRows& loaded = workers_[machine].experts;
+    if (rows.size() < loaded.size()) rows = PlacementRows(loaded.size(), rows.front());
+    for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+      const std::span row(rows[layer]);
+      const std::size_t slot_count = row.size() / workers_.size();
+      for (ExpertId& expert : row.subspan(machine * slot_count, slot_count)) {
+        if (!std::ranges::binary_search(loaded[layer % loaded.size()], expert) &&
+            std::ranges::count(row, expert) > 1)
+          expert = kNoExpert;
+      }
+    }
+  }
+  return rows;
+}
+
+void StaticExpertTable::AddWorker(ClientId client, const MachineSet& machines,
+                                  const PlacementTable& placements) {
+  const int machine_count = placements.GetMachineCount();
+  workers_.resize(machine_count);
+  experts_at_drain_.resize(machine_count);
+  std::shared_ptr<const Placement> before_drain;
+  for (const MachineId machine : machines.ToVector()) {
+    Worker& worker = workers_[machine];
+    if (std::exchange(worker.client, client) == client) continue;
+    PlacementRows experts = ListHostedExperts(std::array{placements.GetCurrent().placement.get()},
+                                              machine, machine_count);
+    const bool is_drained = placements.drained_machines.Contains(machine);
+    if (!is_drained || !std::ranges::all_of(experts, std::ranges::empty)) {
+      worker.experts = std::move(experts);
+      if (is_drained) reassigned_machines_.Insert(machine);
+    } else if (!reassigned_machines_.Contains(machine)) {
+      if (!before_drain) before_drain = placements.BuildPlacementBeforeDrain();
+      worker.experts = ListHostedExperts(std::array{before_drain.get()}, machine, machine_count);
+      // A drain in a snapshot of version 0.3.0 is recorded only after it has emptied the machine.
+      if (!std::ranges::all_of(experts_at_drain_[machine], std::ranges::empty)) {
+        worker.experts = CombineExperts(worker.experts, experts_at_drain_[machine],
+                                        std::ranges::set_intersection);
+      }
+    }
+  }
+}
+
+void StaticExpertTable::AddCurrentExperts(const PlacementTable& placements) {
+  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
+    if (workers_[machine].client == 0) continue;
+    PlacementRows& loaded = workers_[machine].experts;
+    const PlacementRows added = ListHostedExperts(
+        std::array{placements.GetCurrent().placement.get()}, machine, placements.GetMachineCount());
+    loaded = CombineExperts(loaded, added, std::ranges::set_union);
+  }
+}
+
+void StaticExpertTable::SetDraining(const MachineSet& drained, const PlacementTable& placements) {
+  reassigned_machines_ = reassigned_machines_ & drained;
+  for (const MachineId machine : (placements.drained_machines - drained).ToVector()) {
+    if (machine < experts_at_drain_.size()) experts_at_drain_[machine].clear();
+  }
+  for (const MachineId machine : (drained - placements.drained_machines).ToVector()) {
+    experts_at_drain_.resize(placements.GetMachineCount());
+    experts_at_drain_[machine] = ListHostedExperts(
+        std::array{placements.GetCurrent().placement.get()}, machine, placements.GetMachineCount());
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,47 @@
+#include "dataplane/exchange/kept_request.h"
+
+#include "dataplane/exchange/expert_messages.h"
+#include "protocol/term_selection.h"
+
+namespace hulmesh {
+
+bool KeptRequest::IsAwaitedBy(const Relay& relay) const {
+  return std::ranges::find(attempts_, &relay, &Attempt::relay) != attempts_.end();
+}
+
+SlotMask KeptRequest::AddAttempt(const ExpertWork& work) {
+  const SlotMask slots = slots_ & GetSlotMask(work.slots);
+  if (slots == 0) return 0;
+  attempts_.push_back({work.relay, work.handle, slots});
+  if (is_answered_) ForwardReply();
+  return slots;
+}
+
+void KeptRequest::SetReply(SlotMask failed_slots, ByteView terms) {
+  if (std::exchange(is_answered_, true)) return;
+  failed_slots_ = failed_slots;
+  terms_.assign(terms.begin(), terms.end());
+  ForwardReply();
+}
+
+void KeptRequest::ForwardReply() {
+  for (const auto [relay, handle, slots] : std::exchange(attempts_, {})) {
+    if (slots == slots_) {
+      ApplyExpertReply({.failed_slots = failed_slots_, .terms = terms_}, *relay, handle, slots);
+    } else if (failed_slots_ != 0) {
+      relay->AddUnavailableSlots(handle, slots, slots, UnavailableReason::kFailed);
+    } else {
+      relay->AddTerms(handle, slots, SelectTerms(terms_, term_bytes_, slots_, slots));
+    }
+  }
+}
+
+ExpertWork SelectSlots(ExpertWork work, SlotMask slots, std::vector<SlotAssignment>& buffer) {
+  buffer.clear();
+  std::ranges::copy_if(work.slots, std::back_inserter(buffer),
+                       [&](const SlotAssignment& slot) { return (slots >> slot.slot) & 1U; });
+  work.slots = buffer;
+  return work;
+}
+
+}  // namespace hulmesh

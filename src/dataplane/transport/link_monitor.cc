@@ -1,0 +1,202 @@
+#include "dataplane/transport/link_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A heartbeat that is due this soon is sent early. Half of the interval lets a neighbor's heartbeat
+// trigger these, so an idle cluster falls into one phase and wakes up less often.
+constexpr Duration kHeartbeatSlack = LinkMonitor::kHeartbeatInterval / 2;
+constexpr Duration kBaseSilenceTimeout = 600ms;
+constexpr Duration kConfirmationTime = 100ms;
+// A congested network delays and drops periodic heartbeats. The timeout is at least a multiple of
+// their recent lateness.
+constexpr int kSilenceLatenessFactor = 8;
+constexpr Duration kMaxLateness = 400ms;
+// With periodic heartbeats, a suspicion is confirmed after their interval and this stall, or after
+// a multiple of the recent delays if that is more.
+constexpr Duration kToleratedStall = 260ms;
+constexpr int kSuspicionDelayFactor = 6;
+// From the start of a suspicion to its confirmation. It covers a flood of link states.
+constexpr Duration kSuspicionTime = 60ms;
+// Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
+// hung, or the network passes only small packets.
+constexpr Duration kMaxStallTime = 30s;
+// If the neighbor's event loop runs, the connection is at fault, and a new one is likely to work.
+// This is several of its longest retransmission timeouts.
+constexpr Duration kMaxConnectionStallTime = 6s;
+// Delays up to this are normal at full load, and do not lengthen the detection of a failure.
+constexpr Duration kNormalSchedulingDelay = 100ms;
+constexpr int kSchedulingDelayFactor = 4;
+constexpr Duration kMaxSchedulingDelay = 2s;
+constexpr Duration kDelayHalfLife = 3s;
+// A link is silent while it pays for its largest record.
+constexpr double kLargeRecordBytes = 128 << 10;
+constexpr float kDegradedThreshold = 0.85F;
+constexpr float kMinRelativeChange = 0.1F;
+constexpr float kMinCapacity = 1e-3F;
+
+}  // namespace
+
+void LinkMonitor::DecayingMaximum::Record(Duration value, Time now) {
+  if (now >= decay_time_) {
+    maximum_ /= 2;
+    decay_time_ = now + kDelayHalfLife;
+  }
+  if (value <= maximum_) return;
+  maximum_ = value;
+  decay_time_ = now + kDelayHalfLife;
+}
+
+void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
+  links_[port].announced_interval = {};
+  links_[port].session = session;
+  if (links_[port].missing_probe_bytes > 0) RequireMtuProbe(port);
+  RecordSend(port, now);
+  RecordReceive(port, now);
+}
+
+void LinkMonitor::RecordReceive(Port port, Time now) {
+  links_[port].last_receive_time = now;
+  links_[port].ClearSilence();
+}
+
+bool LinkMonitor::RecordDeliveredBytes(Port port, std::size_t byte_count) {
+  std::size_t& missing_bytes = links_[port].missing_probe_bytes;
+  if (missing_bytes == 0) return false;
+  missing_bytes -= std::min(missing_bytes, byte_count);
+  return missing_bytes == 0;
+}
+
+void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval,
+                                  bool is_loop_running) {
+  for (Link& link : links_) {
+    if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
+    if (!is_loop_running) link.last_stall_time = now;
+    // Only a link between hosts has a connection that can stall by itself.
+    if (link.announced_interval != Duration{} &&
+        now > std::max(link.last_receive_time, link.last_stall_time) + kMaxConnectionStallTime) {
+      continue;
+    }
+    link.last_heartbeat_time = now;
+    link.ClearSilence();
+    if (interval == Duration{}) continue;
+    if (link.announced_interval != Duration{}) {
+      link.heartbeat_lateness.Record(
+          std::min(now - link.announcement_time - link.announced_interval, kMaxLateness), now);
+    }
+    link.announced_interval = interval;
+    link.announcement_time = now;
+  }
+}
+
+void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
+  Link& link = links_[port];
+  const InterfaceCounters start = link.sample_start;
+  if (counters.transmitted_bytes < start.transmitted_bytes) {
+    link.sample_start = counters;  // The interface was replaced.
+    return;
+  }
+  const std::uint64_t bytes = counters.transmitted_bytes - start.transmitted_bytes;
+  if (bytes < kSampleBytes || counters.busy_time <= start.busy_time || nominal_rate_ == 0) return;
+  link.sample_start = counters;
+  const double seconds = ConvertToSeconds(counters.busy_time - start.busy_time);
+  const auto fraction = static_cast<float>(static_cast<double>(bytes) / seconds / nominal_rate_);
+  if (fraction >= kDegradedThreshold) {
+    link.capacity = 1;
+  } else if (std::abs(fraction - link.capacity) > kMinRelativeChange * link.capacity) {
+    link.capacity = std::max(fraction, kMinCapacity);
+  }
+}
+
+void LinkMonitor::SetInboundCapacity(Port port, float capacity) {
+  Link& link = links_[port];
+  link.is_rate_probe_due |= capacity < 1 && link.inbound_capacity == 1;
+  link.inbound_capacity = capacity;
+}
+
+bool LinkMonitor::TakeRateProbe(Port port) {
+  return std::exchange(links_[port].is_rate_probe_due, false) && links_[port].session != 0;
+}
+
+Duration LinkMonitor::GetSchedulingAllowance() const {
+  return kSchedulingDelayFactor *
+         std::max(Duration{}, scheduling_delay_.Get() - kNormalSchedulingDelay);
+}
+
+void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
+  scheduling_delay_.Record(std::min(delay, kNormalSchedulingDelay + kMaxSchedulingDelay), now);
+}
+
+bool LinkMonitor::DetectSilence(Port port, Time now) {
+  Link& link = links_[port];
+  if (now < GetSilenceDeadline(port)) {
+    link.confirmation_time = kNever;
+    return false;
+  }
+  link.confirmation_time = std::min(link.confirmation_time, now + kConfirmationTime);
+  return now >= link.confirmation_time;
+}
+
+bool LinkMonitor::ConfirmSuspicion(Port port, Time now) {
+  Link& link = links_[port];
+  if (now >= GetSuspicionDeadline(link)) {
+    link.suspicion =
+        link.suspicion == Suspicion::kNone ? Suspicion::kPending : Suspicion::kConfirmed;
+    link.suspicion_time = now;
+  }
+  return link.session != 0 && link.suspicion == Suspicion::kConfirmed;
+}
+
+bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
+  Link& link = links_[port];
+  if (link.session == 0 || now < link.GetHeartbeatDeadline() - kHeartbeatSlack) {
+    return false;
+  }
+  link.last_padding_time = now;
+  return true;
+}
+
+// Returns the time at which the link's suspicion reaches its next state.
+Time LinkMonitor::GetSuspicionDeadline(const Link& link) const {
+  if (link.session == 0 || link.announced_interval == Duration{} ||
+      link.suspicion == Suspicion::kConfirmed) {
+    return kNever;
+  }
+  if (link.suspicion == Suspicion::kPending) return link.suspicion_time + kSuspicionTime;
+  const Duration delay = std::max(scheduling_delay_.Get(), link.heartbeat_lateness.Get());
+  return link.GetLastInputTime() - kSuspicionTime +
+         std::max(link.announced_interval + kToleratedStall, kSuspicionDelayFactor * delay);
+}
+
+Time LinkMonitor::GetSilenceDeadline(Port port) const {
+  const Link& link = links_[port];
+  if (link.session == 0) return kNever;
+  Duration timeout = std::max(kBaseSilenceTimeout + GetSchedulingAllowance(),
+                              kSilenceLatenessFactor * link.heartbeat_lateness.Get());
+  if (nominal_rate_ > 0) {
+    const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
+    timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  }
+  return link.GetLastInputTime() + timeout;
+}
+
+Time LinkMonitor::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const Link& link = links_[port];
+    if (link.session == 0) continue;
+    if (link.is_rate_probe_due) return {};
+    deadline = std::min(
+        {deadline, link.GetHeartbeatDeadline(), GetSuspicionDeadline(link),
+         link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});
+  }
+  return deadline;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,140 @@
+#include "dataplane/transport/link_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kSession = 5;
+
+LinkMonitor MakeConnectedMonitor() {
+  LinkMonitor monitor(0);
+  monitor.HandleLinkUp(0, kSession, {});
+  return monitor;
+}
+
+// Polls from `now` on, with a heartbeat for `session` before each poll.
+Time FindDetectionTime(LinkMonitor& monitor, Time now, std::uint32_t session) {
+  for (;; now += 10ms) {
+    monitor.RecordHeartbeat(session, now);
+    if (monitor.DetectSilence(0, now)) return now;
+  }
+}
+
+TEST(LinkMonitorTest, MeasuresRateFromBusyTimeAndSeesRecovery) {
+  LinkMonitor monitor(1e6);
+  monitor.RecordCounters(0, {1000, 10ms});
+  EXPECT_NEAR(monitor.GetCapacity(0), 0.1, 1e-3);
+  monitor.RecordCounters(0, {2000, 11ms});
+  EXPECT_EQ(monitor.GetCapacity(0), 1);
+}
+
+TEST(LinkMonitorTest, DetectsSilenceDespiteHeartbeatsOfAnotherSession) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  EXPECT_EQ(FindDetectionTime(monitor, {}, kSession + 2), 700ms);
+}
+
+TEST(LinkMonitorTest, LimitsTimeThatHeartbeatsExcuseSilentConnection) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  EXPECT_EQ(FindDetectionTime(monitor, {}, kSession), 30s + 700ms);
+}
+
+TEST(LinkMonitorTest, DropsSuspicionWhenLateProcessReadsItsInput) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  EXPECT_FALSE(monitor.DetectSilence(0, 5s));
+  monitor.RecordReceive(0, 6s);
+  EXPECT_FALSE(monitor.DetectSilence(0, 7s));
+  monitor.RecordHeartbeat(kSession, 8s);
+  EXPECT_EQ(FindDetectionTime(monitor, 9s, kSession + 2), 9s + 100ms);
+}
+
+TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenHeartbeatsAreSentLate) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  monitor.RecordSchedulingDelay(300ms, {});
+  EXPECT_EQ(FindDetectionTime(monitor, {}, kSession + 2), 1500ms);
+}
+
+// Records heartbeats that announce 40 ms and arrive `gap` apart, up to `end`.
+void RecordPeriodicHeartbeats(LinkMonitor& monitor, Time start, Time end, Duration gap) {
+  for (Time now = start; now <= end; now += gap) {
+    monitor.RecordReceive(0, now);
+    monitor.RecordHeartbeat(kSession, now, 40ms);
+  }
+}
+
+// Polls at the monitor's own deadlines, as a node does.
+Time FindSuspicionTime(LinkMonitor& monitor, Time now) {
+  while (!monitor.ConfirmSuspicion(0, now)) {
+    monitor.RecordSend(0, now);
+    now = monitor.GetNextDeadline();
+  }
+  return now;
+}
+
+TEST(LinkMonitorTest, SuspectsLinkWithPunctualHeartbeatsLongBeforeItsTimeout) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(monitor, 2s), 2s + 300ms);
+  EXPECT_TRUE(monitor.IsSuspected(0));
+  EXPECT_EQ(FindDetectionTime(monitor, 2s + 300ms, kSession + 2), 2s + 700ms);
+}
+
+TEST(LinkMonitorTest, ConfirmsNoSuspicionInQuarterSecondStallBeforeNextHeartbeat) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  const Time stall_end = 2s + 40ms + 250ms;
+  for (Time now = 2s; now <= stall_end; now += 1ms) ASSERT_FALSE(monitor.ConfirmSuspicion(0, now));
+  monitor.RecordHeartbeat(kSession, stall_end, 40ms);
+  EXPECT_FALSE(monitor.IsSuspected(0));
+}
+
+TEST(LinkMonitorTest, ConfirmsNoSuspicionBeforeLateProcessHasReadItsInput) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 5s));
+  monitor.RecordReceive(0, 6s);
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 7s));
+}
+
+TEST(LinkMonitorTest, GivesUpSoonerOnSilentConnectionWhileNeighborsLoopRuns) {
+  const auto find_detection_time = [](Time stall_end) {
+    LinkMonitor monitor = MakeConnectedMonitor();
+    Time now{};
+    for (; !monitor.DetectSilence(0, now); now += 50ms) {
+      monitor.RecordHeartbeat(kSession, now, 50ms, /*is_loop_running=*/now > stall_end);
+    }
+    return now;
+  };
+  EXPECT_EQ(find_detection_time(0s), 6s + 700ms);
+  EXPECT_EQ(find_detection_time(10s), 16s + 700ms);
+  EXPECT_EQ(find_detection_time(kNever), 30s + 700ms);
+}
+
+TEST(LinkMonitorTest, SuspectsNoLinkWithoutPeriodicHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 5s));
+  EXPECT_FALSE(monitor.IsSuspected(0));
+}
+
+TEST(LinkMonitorTest, ExtendsTimeoutsForAWhileAfterLostOrLateHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 240ms, 240ms);
+  RecordPeriodicHeartbeats(monitor, 280ms, 2s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(monitor, 2s), 2s + 1200ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 1700ms);
+
+  LinkMonitor recovered_monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(recovered_monitor, 0s, 240ms, 240ms);
+  RecordPeriodicHeartbeats(recovered_monitor, 280ms, 10s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(recovered_monitor, 10s), 10s + 300ms);
+
+  LinkMonitor overloaded_monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(overloaded_monitor, 0s, 2s, 40ms);
+  overloaded_monitor.RecordSchedulingDelay(100ms, 2s);
+  EXPECT_EQ(FindSuspicionTime(overloaded_monitor, 2s), 2s + 600ms);
+}
+
+}  // namespace
+}  // namespace hulmesh

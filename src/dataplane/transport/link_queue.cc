@@ -1,0 +1,194 @@
+#include "dataplane/transport/link_queue.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kOtherBytesPerBulkByte = 15;
+
+// A job's turn ends after this many bytes. A change of the job costs a step tag.
+constexpr std::size_t kTurnBytes = 8 << 10;
+
+// Holds the head of nearly any step record.
+constexpr std::size_t kStackHeadBytes = 256;
+
+}  // namespace
+
+void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
+                     const HashedBytes& payload) {
+  Bucket& bucket = OpenBucket(attributes);
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
+  std::array<std::uint8_t, kStackHeadBytes> stack_buffer;
+  ByteView head = *parts.begin();
+  if (parts.size() > 1) {
+    const std::size_t head_size = GetTotalSize(parts);
+    std::uint8_t* end = stack_buffer.data();
+    if (head_size > kStackHeadBytes) {
+      thread_local Bytes buffer;
+      buffer.resize(std::max(buffer.size(), head_size));
+      end = buffer.data();
+    }
+    head = {end, head_size};
+    for (const ByteView part : parts) end = CopyBytes(part, end);
+  }
+  const std::uint32_t size = head.size() + payload.bytes.size();
+  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
+  bucket.entries.Push({HashRecord(head, payload), size, attributes.category,
+                       attributes.outlives_epoch, attributes.allows_detour,
+                       attributes.wakes_receiver});
+  bucket.bytes.Append(head, bypasses_cache_);
+  bucket.bytes.Append(payload.bytes, bypasses_cache_);
+  byte_count_ += size;
+}
+
+RecordAttributes LinkQueue::GetFrontAttributes() const {
+  const Bucket& bucket = *order_[GetFrontIndex()];
+  const Entry entry = bucket.entries.GetFront();
+  return {.traffic_class = bucket.rank.traffic_class,
+          .category = entry.category,
+          .outlives_epoch = entry.outlives_epoch,
+          .allows_detour = entry.allows_detour,
+          .wakes_receiver = entry.wakes_receiver,
+          .priority = bucket.rank.priority,
+          .stream = bucket.stream,
+          .backup_job = bucket.stream == nullptr ? bucket.rank.job : 0};
+}
+
+bool LinkQueue::IsFrontMoreUrgent(const LinkQueue& other) const {
+  const Rank& rank = order_[GetFrontIndex()]->rank;
+  const Rank& other_rank = other.order_[other.GetFrontIndex()]->rank;
+  if (rank.traffic_class == other_rank.traffic_class && rank.job != other_rank.job) {
+    return popped_count_ % 2 == other.popped_count_ % 2;
+  }
+  return rank < other_rank;
+}
+
+RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
+                            FrameChecksum& checksum) {
+  const std::size_t index = GetFrontIndex();
+  Bucket& bucket = *order_[index];
+  budget_bytes = std::min(budget_bytes, GetTurnBytes(index));
+  RecordRun run;
+  std::size_t size = 0;
+  do {
+    const Entry entry = bucket.entries.GetFront();
+    bucket.entries.Pop();
+    checksum.AddRecordHash(entry.hash);
+    size += entry.size;
+    run.GetByteCount(entry.category) += entry.size;
+    run.dispatch_record_count += entry.category == ByteCategory::kDispatch ? 1 : 0;
+    run.wakes_receiver |= entry.wakes_receiver;
+    ++popped_count_;
+  } while (size < budget_bytes && !bucket.entries.IsEmpty());
+  bucket.bytes.Take(size, output);
+  byte_count_ -= size;
+  const Rank& rank = bucket.rank;
+  if (rank.traffic_class == TrafficClass::kStep) {
+    turn_bytes_ = size + (std::exchange(turn_job_, rank.job) == rank.job ? turn_bytes_ : 0);
+    if (turn_bytes_ >= kTurnBytes) {
+      ++turn_job_;
+      turn_bytes_ = 0;
+    }
+  }
+  if (rank.traffic_class == TrafficClass::kBulk) {
+    bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
+  } else {
+    bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, size);
+  }
+  if (bucket.entries.IsEmpty()) RemoveBucket(index);
+  return run;
+}
+
+void LinkQueue::Clear() {
+  while (!IsEmpty()) RemoveBucket(order_.size() - 1);
+}
+
+void LinkQueue::RemoveStream(const StepStream& stream) {
+  for (std::size_t index = order_.size(); index-- > 0;) {
+    if (order_[index]->stream == &stream) RemoveBucket(index);
+  }
+}
+
+void LinkQueue::EndEpoch() {
+  std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
+  FrameChecksum unused_checksum(0);
+  for (ChunkedBytes record; !IsEmpty(); record.Clear()) {
+    const RecordAttributes attributes = GetFrontAttributes();
+    PopRun(0, record, unused_checksum);
+    if (attributes.outlives_epoch)
+      kept_records.emplace_back(attributes, ConcatenateBytes(record.parts));
+  }
+  for (const auto& [attributes, record] : kept_records) Push(attributes, {record}, {});
+}
+
+std::size_t LinkQueue::GetFrontIndex() const {
+  const Rank& first = order_.front()->rank;
+  const Rank& last = order_.back()->rank;
+  if (bulk_debt_bytes_ == 0 && last.traffic_class == TrafficClass::kBulk) return order_.size() - 1;
+  if (first.traffic_class != TrafficClass::kStep || first.job == last.job) return 0;
+  const std::size_t index = FindBucket({TrafficClass::kStep, turn_job_});
+  const bool is_step =
+      index < order_.size() && order_[index]->rank.traffic_class == TrafficClass::kStep;
+  return is_step ? index : 0;
+}
+
+std::size_t LinkQueue::GetTurnBytes(std::size_t index) const {
+  const Rank& rank = order_[index]->rank;
+  const Rank& last = order_.back()->rank;
+  if (rank.traffic_class == TrafficClass::kBulk) return 0;
+  const std::size_t size = last.traffic_class == TrafficClass::kBulk ? bulk_debt_bytes_ : SIZE_MAX;
+  if (rank.traffic_class != TrafficClass::kStep || order_.front()->rank.job == last.job)
+    return size;
+  return std::min(size, kTurnBytes - (turn_job_ == rank.job ? turn_bytes_ : 0));
+}
+
+std::size_t LinkQueue::FindBucket(const Rank& rank) const {
+  return std::ranges::lower_bound(order_, rank, {}, &Bucket::rank) - order_.begin();
+}
+
+LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
+  StepStream* const stream = attributes.stream;
+  Rank rank{attributes.traffic_class, attributes.backup_job};
+  if (stream != nullptr) {
+    rank = {attributes.traffic_class, stream->tag.job, true, stream->tag.index,
+            attributes.priority};
+  }
+  std::size_t index = FindBucket(rank);
+  // A call has several streams if its ranks have different tags.
+  for (; index < order_.size() && order_[index]->rank == rank; ++index) {
+    if (order_[index]->stream == stream) return *order_[index];
+  }
+  Bucket& bucket = AllocateBucket();
+  bucket.rank = rank;
+  bucket.stream = stream;
+  order_.insert(order_.begin() + static_cast<std::ptrdiff_t>(index), &bucket);
+  return bucket;
+}
+
+LinkQueue::Bucket& LinkQueue::AllocateBucket() {
+  for (Bucket& bucket : inline_buckets_) {
+    if (bucket.entries.IsEmpty()) return bucket;
+  }
+  if (free_extra_buckets_.empty()) return extra_buckets_.emplace_front();
+  Bucket& bucket = *free_extra_buckets_.back();
+  free_extra_buckets_.pop_back();
+  return bucket;
+}
+
+void LinkQueue::RemoveBucket(std::size_t index) {
+  Bucket& bucket = *order_[index];
+  for (; !bucket.entries.IsEmpty(); bucket.entries.Pop()) {
+    byte_count_ -= bucket.entries.GetFront().size;
+  }
+  bucket.bytes.Clear();
+  order_.erase(order_.begin() + static_cast<std::ptrdiff_t>(index));
+  if (std::less()(&bucket, &inline_buckets_.front()) ||
+      std::less()(&inline_buckets_.back(), &bucket)) {
+    free_extra_buckets_.push_back(&bucket);
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <forward_list>
+#include <list>
+#include <vector>
+
+#include "base/compact_queue.h"
+#include "dataplane/transport/byte_queue.h"
+#include "dataplane/transport/frame.h"
+#include "protocol/link_records.h"
+
+namespace hulmesh {
+
+// What one link has sent for one step.
+struct StepLinkLoad {
+  std::uint64_t dispatch_bytes = 0;
+  std::uint64_t combine_bytes = 0;
+  std::size_t peak_queue_bytes = 0;
+};
+
+// The transport's state for one step.
+struct StepStream {
+  StepTag tag;
+  void* owner = nullptr;  // For the StepRecordHandler.
+  std::list<StepStream>::iterator position;
+  std::array<StepLinkLoad, kPortCount> loads;
+  bool predates_slowdown = false;  // A link of this machine lost capacity while it was open.
+};
+
+// In descending priority. kStep includes the backups of a step's results.
+enum class TrafficClass : std::uint8_t { kControl, kStep, kBulk };
+
+// The field of LinkByteCounts to which a record is added.
+enum class ByteCategory : std::uint8_t { kControl, kDispatch, kCombine, kStorage };
+
+// Says how a record is queued and counted.
+struct RecordAttributes {
+  TrafficClass traffic_class = TrafficClass::kControl;
+  ByteCategory category = ByteCategory::kControl;
+  bool outlives_epoch = false;
+  bool allows_detour = false;
+  bool wakes_receiver = false;  // Ends its batching delay.
+  // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
+  std::uint16_t priority = 0;
+  StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup.
+  JobId backup_job = 0;
+};
+
+// Consecutive records that have left a queue. They have one traffic class and one stream.
+struct RecordRun {
+  [[nodiscard]] std::size_t& GetByteCount(ByteCategory category) {
+    return byte_counts[static_cast<std::size_t>(category)];
+  }
+
+  std::array<std::size_t, 4> byte_counts{};  // By ByteCategory.
+  std::size_t dispatch_record_count = 0;
+  bool wakes_receiver = false;
+};
+
+// The head of a record is the concatenation of the parts.
+using RecordParts = std::initializer_list<ByteView>;
+
+// The records that wait for one link, ordered by class. Jobs take turns with equal bytes. A job's
+// backups go first, and its other records are ordered by call, priority and arrival. While bulk
+// records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
+// Records of one rank are stored back to back in their wire form, so a hop costs one copy.
+class LinkQueue {
+ public:
+  LinkQueue() { order_.reserve(kInlineBucketCount); }
+
+  // `payload` must be what GetPayload returns for the record.
+  void Push(const RecordAttributes& attributes, RecordParts parts, const HashedBytes& payload);
+  // See ByteQueue::Append.
+  void SetCacheBypass(bool bypasses_cache) { bypasses_cache_ = bypasses_cache; }
+
+  // The next four require a queue that is not empty.
+  [[nodiscard]] RecordAttributes GetFrontAttributes() const;
+  [[nodiscard]] std::size_t GetFrontSize() const {
+    return order_[GetFrontIndex()]->entries.GetFront().size;
+  }
+  // Compares the front records of two queues of one machine. Those of two jobs take turns.
+  [[nodiscard]] bool IsFrontMoreUrgent(const LinkQueue& other) const;
+  // Moves the front record as ByteQueue::Take does, and then others of its rank while it is their
+  // turn and fewer than `budget_bytes` are moved. Adds their hashes to `checksum`.
+  RecordRun PopRun(std::size_t budget_bytes, ChunkedBytes& output, FrameChecksum& checksum);
+
+  [[nodiscard]] bool IsEmpty() const { return order_.empty(); }
+  [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
+
+  void Clear();
+  void RemoveStream(const StepStream& stream);
+  // Removes all records without `outlives_epoch`.
+  void EndEpoch();
+
+ private:
+  struct Rank {
+    TrafficClass traffic_class = TrafficClass::kControl;
+    JobId job = 0;
+    bool has_stream = false;
+    CallIndex index = 0;
+    std::uint16_t priority = 0;
+    auto operator<=>(const Rank&) const = default;
+  };
+  struct Entry {
+    std::uint64_t hash;
+    std::uint32_t size;
+    ByteCategory category;
+    bool outlives_epoch;
+    bool allows_detour;
+    bool wakes_receiver;
+  };
+  // The records of one rank and stream, oldest first.
+  struct Bucket {
+    Rank rank;
+    StepStream* stream = nullptr;
+    CompactQueue<Entry> entries;  // Empty if the bucket is not in use.
+    ByteQueue bytes;
+  };
+  // Control, backups and the priorities of one step.
+  static constexpr std::size_t kInlineBucketCount = 7;
+
+  [[nodiscard]] std::size_t GetFrontIndex() const;
+  // Returns how many bytes the bucket at `index`, which has the turn, may send before another.
+  [[nodiscard]] std::size_t GetTurnBytes(std::size_t index) const;
+  // Returns the index of the first bucket whose rank is not below `rank`.
+  [[nodiscard]] std::size_t FindBucket(const Rank& rank) const;
+  [[nodiscard]] Bucket& OpenBucket(const RecordAttributes& attributes);
+  [[nodiscard]] Bucket& AllocateBucket();
+  void RemoveBucket(std::size_t index);
+
+  std::vector<Bucket*> order_;  // The buckets in use, by ascending rank.
+  std::size_t byte_count_ = 0;
+  std::size_t popped_count_ = 0;
+  std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
+  JobId turn_job_ = 0;               // The first job from this one on has the turn.
+  std::size_t turn_bytes_ = 0;       // Sent in this turn.
+  bool bypasses_cache_ = false;
+  // Each separate allocation would cost an address translation in each round.
+  std::array<Bucket, kInlineBucketCount> inline_buckets_;
+  std::forward_list<Bucket> extra_buckets_;
+  std::vector<Bucket*> free_extra_buckets_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,228 @@
+// Queueing and routing of records. The framing methods of Transport are in framing.cc.
+#include "dataplane/transport/transport.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+ByteCategory GetCategory(Channel channel) {
+  return channel == Channel::kControl ? ByteCategory::kControl : ByteCategory::kStorage;
+}
+
+// Classifies a routed record that is not a detour.
+void ClassifyRouted(Channel channel, ByteView content, RecordAttributes& record) {
+  record.category = GetCategory(channel);
+  record.wakes_receiver = channel == Channel::kControl;
+  record.allows_detour = channel == Channel::kBackup;
+  if (channel == Channel::kBackup) {
+    record.traffic_class = TrafficClass::kStep;
+    record.backup_job = ReadHeader<BackupHeader>(content).job;
+  } else if (channel == Channel::kBulk) {
+    record.traffic_class = TrafficClass::kBulk;
+  }
+}
+
+// Returns what follows the path of a routed record. Throws CorruptData.
+ByteView GetRoutedContent(ByteView record) {
+  const std::size_t offset = sizeof(RoutedHeader) + ReadHeader<RoutedHeader>(record).hop_count;
+  Require<CorruptData>(offset <= record.size(), "routed record is malformed");
+  return record.subspan(offset);
+}
+
+}  // namespace
+
+Transport::Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener)
+    : config_(config), machine_(machine), listener_(listener) {}
+
+void Transport::HandleLinkDown(Port port) {
+  Link& link = links_[port];
+  link.is_connected = false;
+  link.is_in_epoch = false;
+  link.queue.Clear();
+}
+
+void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
+  epoch_ = record.epoch;
+  is_member_ = is_member;
+  link_costs_ = GetControlLinkCosts(config_.topology, record);
+  unicast_paths_.reset();
+  for (Port port = 0; port < kPortCount; ++port) {
+    Link& link = links_[port];
+    link.is_in_epoch =
+        is_member && link.is_connected && link_costs_[MakeLinkId(machine_, port)] != 0;
+    link.queue.EndEpoch();
+  }
+  detours_.clear();
+  local_messages_.clear();
+}
+
+void Transport::SetView(const NetworkView& view) {
+  if (config_.policy != Policy::kAdaptive) return;
+  detours_ = FindDetours(config_.topology, view, machine_);
+  for (Port port = 0; port < kPortCount; ++port) {
+    links_[port].detoured_token_bytes = 0;
+    const float capacity = view.link_capacities[MakeLinkId(machine_, port)];
+    if (capacity >= std::exchange(links_[port].capacity, capacity)) continue;
+    for (StepStream& stream : streams_) stream.predates_slowdown = true;
+  }
+}
+
+void Transport::SendPadding(Port port, std::size_t size) {
+  const RecordHeader header(RecordType::kPadding, sizeof(RecordHeader) + size);
+  Enqueue(port, {.outlives_epoch = true}, {ViewAsBytes(header), Bytes(size)});
+}
+
+void Transport::SendToNeighbor(Port port, ByteView message, bool outlives_epoch) {
+  const RecordHeader header(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
+                            sizeof(RecordHeader) + message.size());
+  Enqueue(port, {.outlives_epoch = outlives_epoch, .wakes_receiver = !outlives_epoch},
+          {ViewAsBytes(header), message});
+}
+
+void Transport::SendAdvisoryMessage(Port port, ByteView message) {
+  const RecordHeader header(RecordType::kEpochMessage, sizeof(RecordHeader) + message.size());
+  Enqueue(port, {}, {ViewAsBytes(header), message});
+}
+
+void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,
+                            std::span<const Port> path) {
+  SendRouted(channel, destination, path, {}, message);
+}
+
+void Transport::SendBackup(JobId job, MachineId destination, ByteView message,
+                           std::span<const Port> path) {
+  const BackupHeader header{job};
+  SendRouted(Channel::kBackup, destination, path, ViewAsBytes(header), message);
+}
+
+void Transport::SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
+                           ByteView channel_header, ByteView message) {
+  if (!is_member_) return;
+  if (destination == machine_) {
+    local_messages_.push_back({channel, Bytes(message.begin(), message.end())});
+    return;
+  }
+  std::vector<Port> shortest_path;
+  if (path.empty()) {
+    if (!unicast_paths_) unicast_paths_.emplace(config_.topology, link_costs_, machine_);
+    if (!unicast_paths_->IsReachable(destination)) return;
+    shortest_path = unicast_paths_->GetPath(destination);
+    path = shortest_path;
+  }
+  const std::size_t size =
+      sizeof(RoutedHeader) + path.size() + channel_header.size() + message.size();
+  ForwardRouted({.header = {RecordType::kRouted, size},
+                 .sender = machine_,
+                 .channel = channel,
+                 .hop_count = static_cast<std::uint16_t>(path.size())},
+                path, channel_header, nullptr, message);
+}
+
+void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,
+                               std::uint16_t priority, RecordParts parts,
+                               const HashedBytes& payload) {
+  Enqueue(port,
+          {.traffic_class = TrafficClass::kStep,
+           .category = category,
+           .allows_detour = true,
+           .priority = priority,
+           .stream = &stream},
+          parts, payload);
+  std::size_t& peak = stream.loads[port].peak_queue_bytes;
+  peak = std::max(peak, links_[port].queue.GetByteCount());
+}
+
+void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
+                        const HashedBytes& payload) {
+  Link& link = links_[port];
+  if (attributes.outlives_epoch ? link.is_connected : link.is_in_epoch)
+    link.queue.Push(attributes, parts, payload);
+}
+
+StepStream& Transport::OpenStream(const StepTag& tag) {
+  StepStream& stream = streams_.emplace_back(StepStream{.tag = tag});
+  stream.position = std::prev(streams_.end());
+  return stream;
+}
+
+void Transport::CloseStream(StepStream& stream) {
+  for (Link& link : links_) link.queue.RemoveStream(stream);
+  streams_.erase(stream.position);
+  ++closed_stream_generation_;
+}
+
+void Transport::DeliverLocalMessages() {
+  while (!local_messages_.empty()) {
+    const LocalMessage local = std::move(local_messages_.front());
+    local_messages_.pop_front();
+    listener_.HandleUnicast(local.channel, machine_, local.message);
+  }
+}
+
+void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records,
+                              StepStream* stream) {
+  const RecordType type = records[0].GetType();
+  if (type == RecordType::kRouted) {
+    HandleRouted(records[0].head, stream);
+    return;
+  }
+  Require<CorruptData>(IsStepRecord(type), "record type={} is invalid here",
+                       static_cast<int>(type));
+  if (stream != nullptr) step_handler_->HandleStepRecords(*stream, port, records);
+}
+
+void Transport::HandleRouted(ByteView record, StepStream* stream) {
+  const auto header = ReadHeader<RoutedHeader>(record);
+  ByteView content = GetRoutedContent(record);
+  Require<CorruptData>(header.next_hop <= header.hop_count &&
+                           header.sender < config_.GetMachineCount() &&
+                           header.channel <= Channel::kDetour && record.size() <= kMaxRecordBytes,
+                       "routed record is malformed");
+  if (header.next_hop < header.hop_count) {
+    ForwardRouted(header, record.subspan(sizeof(header), header.hop_count), content, stream);
+    return;
+  }
+  if (header.channel == Channel::kBackup) {
+    Require<CorruptData>(content.size() >= sizeof(BackupHeader), "backup record is malformed");
+    content = content.subspan(sizeof(BackupHeader));
+  }
+  if (header.channel != Channel::kDetour) {
+    listener_.HandleUnicast(header.channel, header.sender, content);
+    return;
+  }
+  const Port arrival_port = ReadHeader<DetourHeader>(content).arrival_port;
+  content = content.subspan(sizeof(DetourHeader));
+  const ByteView inner = TakeRecord(content);
+  const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
+                         ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
+  Require<CorruptData>(arrival_port < kPortCount && !is_nested, "detour is malformed");
+  HandleRecords(arrival_port, {{SplitRecord(inner)}}, stream);
+}
+
+void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
+                              StepStream* stream, ByteView suffix) {
+  const Port port = path[header.next_hop++];
+  Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
+  RecordAttributes record;
+  if (header.channel == Channel::kDetour) {
+    record.priority = ReadHeader<DetourHeader>(content).priority;
+    const ByteView inner = content.subspan(sizeof(DetourHeader));
+    const RecordType type = ReadHeader<RecordHeader>(inner).GetType();
+    if (type == RecordType::kRouted) {
+      ClassifyRouted(Channel::kBackup, GetRoutedContent(inner), record);
+      record.allows_detour = false;
+    } else {
+      if (stream == nullptr) return;
+      record.traffic_class = TrafficClass::kStep;
+      record.category =
+          type == RecordType::kDispatch ? ByteCategory::kDispatch : ByteCategory::kCombine;
+      record.stream = stream;
+    }
+  } else {
+    ClassifyRouted(header.channel, content, record);
+  }
+  Enqueue(port, record, {ViewAsBytes(header), path, content, suffix});
+}
+
+}  // namespace hulmesh

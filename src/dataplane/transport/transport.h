@@ -1,0 +1,153 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <list>
+#include <vector>
+
+#include "dataplane/transport/detours.h"
+#include "dataplane/transport/frame.h"
+#include "dataplane/transport/link_counters.h"
+#include "dataplane/transport/link_queue.h"
+#include "dataplane/transport/path_tree.h"
+#include "protocol/control_messages.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// Consumes what arrives. A method may send, change the epoch and throw CorruptData.
+class TransportListener {
+ public:
+  virtual ~TransportListener() = default;
+
+  virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
+  virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
+};
+
+// A record of a frame whose checksum is correct.
+struct ReceivedRecord {
+  [[nodiscard]] RecordType GetType() const {
+    return LoadUnaligned<RecordHeader>(head.data()).GetType();
+  }
+
+  ByteView head;  // All of the record that is not in `payload`.
+  HashedBytes payload;
+};
+
+[[nodiscard]] inline ReceivedRecord SplitRecord(ByteView record) {
+  const ByteView payload = GetPayload(record);
+  return {record.first(record.size() - payload.size()),
+          payload.empty() ? HashedBytes{} : MakeHashedBytes(payload)};
+}
+
+// Owns the streams and consumes their records. A method may send and throw CorruptData, but must
+// not close a stream or change the epoch.
+class StepRecordHandler {
+ public:
+  virtual ~StepRecordHandler() = default;
+
+  // Returns nullptr if the call is decided.
+  [[nodiscard]] virtual StepStream* FindOrOpenStream(const StepTag& tag) = 0;
+  // Takes consecutive dispatch and combine records.
+  virtual void HandleStepRecords(StepStream& stream, Port port,
+                                 std::span<const ReceivedRecord> records) = 0;
+};
+
+// Queues records for the links of one machine, frames them, and forwards routed records. Within an
+// epoch a record arrives exactly once, unless a link goes down, which leads to a new epoch; records
+// of other epochs and of decided steps are dropped.
+class Transport {
+ public:
+  // The references must outlive the transport.
+  Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener);
+
+  // Step records are dropped while there is no handler.
+  void SetStepRecordHandler(StepRecordHandler* handler) { step_handler_ = handler; }
+
+  void HandleLinkUp(Port port) { links_[port].is_connected = true; }
+  void HandleLinkDown(Port port);
+  // Drops everything that belongs to the previous epoch.
+  void BeginEpoch(const EpochRecord& record, bool is_member);
+  // Starts or stops detours around this machine's degraded links.
+  void SetView(const NetworkView& view);
+
+  void SendPadding(Port port, std::size_t size);
+  void SendToNeighbor(Port port, ByteView message, bool outlives_epoch);
+  // Like SendToNeighbor within an epoch, but the neighbor may read it as late as a token.
+  void SendAdvisoryMessage(Port port, ByteView message);
+  // An empty `path` selects the shortest. A message to this machine waits for DeliverLocalMessages.
+  // `channel` must not be kBackup.
+  void SendUnicast(Channel channel, MachineId destination, ByteView message,
+                   std::span<const Port> path = {});
+  // Like SendUnicast on Channel::kBackup, in the turns of `job`.
+  void SendBackup(JobId job, MachineId destination, ByteView message, std::span<const Port> path);
+  void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
+                      RecordParts parts, const HashedBytes& payload);
+
+  // The stream is valid until CloseStream, which also drops its queued records.
+  [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
+  void CloseStream(StepStream& stream);
+
+  // These four have the contracts of the Node methods with the same names.
+  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
+  [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
+  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes);
+  void SetCacheBypass(Port port, bool bypasses_cache) {
+    links_[port].queue.SetCacheBypass(bypasses_cache);
+  }
+
+  [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
+  void DeliverLocalMessages();
+  [[nodiscard]] const LinkByteCounts& GetByteCounts(Port port) const { return links_[port].counts; }
+
+ private:
+  struct Link {
+    LinkQueue queue;
+    LinkByteCounts counts;
+    float capacity = 1;                    // In the last view.
+    std::size_t detoured_token_bytes = 0;  // Since the last view.
+    bool is_connected = false;
+    bool is_in_epoch = false;  // Live in the current epoch, and connected since it began.
+  };
+  struct LocalMessage {
+    Channel channel;
+    Bytes message;
+  };
+
+  void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
+               const HashedBytes& payload = {});
+  // Takes one routed record or consecutive step records. `stream` is their step, or nullptr.
+  void HandleRecords(Port port, std::span<const ReceivedRecord> records, StepStream* stream);
+  // Hands the records of one frame to their consumers.
+  void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
+  void HandleRouted(ByteView record, StepStream* stream);
+  void SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
+                  ByteView channel_header, ByteView message);
+  // The record continues with `suffix`; `content` includes the channel's header.
+  void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream,
+                     ByteView suffix = {});
+  // Returns true if only a detour may send the front record of `port`.
+  [[nodiscard]] bool IsWaitingForDetour(Port port) const;
+  [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;
+  // Returns the detour through `port` whose record should be sent before the port's own.
+  [[nodiscard]] const Detour* SelectDetour(Port port) const;
+  // Returns the bytes that turn the front record of the degraded link into a routed record.
+  [[nodiscard]] Bytes MakeDetourPrefix(const Detour& detour) const;
+  void CountSentBytes(Port port, const RecordAttributes& first_record, RecordRun run);
+
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  TransportListener& listener_;
+  StepRecordHandler* step_handler_ = nullptr;
+  Epoch epoch_ = 0;
+  bool is_member_ = false;
+  std::array<Link, kPortCount> links_;
+  std::vector<std::uint8_t> link_costs_;
+  std::optional<PathTree> unicast_paths_;  // Computed on first use in an epoch.
+  std::vector<Detour> detours_;
+  std::list<StepStream> streams_;               // In the order of their opening.
+  std::uint64_t closed_stream_generation_ = 0;  // Changes when StepStream pointers become invalid.
+  std::deque<LocalMessage> local_messages_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,167 @@
+#include "net/link/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/clock.h"
+#include "io/unix_socket.h"
+#include "net/link/local_channel.h"
+#include "net/link/tcp_channel.h"
+
+namespace hulmesh {
+namespace {
+
+// Per round, so that a fast receiver cannot keep the loop from reading.
+constexpr std::size_t kMaxTransmitBytes = 4 * LinkChannel::kMaxFrameBudget;
+constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
+
+}  // namespace
+
+Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : port_(port) {
+  const double rate = config.link_bytes_per_second;
+  if (uses_tcp) {
+    channel_ = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links);
+  } else {
+    channel_ = std::make_unique<LocalChannel>(connection_, rate);
+  }
+  const bool is_ideal = rate == 0 && config.link_latency == Duration{} && !config.allow_faults;
+  if (!config.emulates_links || is_ideal) return;
+  auto wire = std::make_unique<EmulatedWire>(std::move(channel_), connection_, rate,
+                                             config.link_latency, now);
+  wire_ = wire.get();
+  channel_ = std::move(wire);
+}
+
+LinkDemand Link::GetDemand() const {
+  if (wire_ != nullptr && wire_->IsCut()) return LinkDemand::kRefuse;
+  return connection_.socket.IsOpen() ? LinkDemand::kNone : LinkDemand::kConnect;
+}
+
+void Link::Attach(AuthenticatedConnection connection, Node& node, Time now) {
+  Disconnect(node, now);
+  connection_.socket = std::move(connection.socket);
+  node.HandleLinkUp(port_, connection.session, now);
+  connection_.socket.ReplayTail([&](ByteView bytes) { return DeliverBytes(bytes, node); });
+}
+
+void Link::SetFraction(double fraction, Node& node, Time now) {
+  if (wire_ != nullptr && !wire_->SetFraction(fraction, now)) Disconnect(node, now);
+}
+
+void Link::StartMeasurement(Duration duration, Time now) {
+  totals_.measured_bytes_per_second = 0;
+  if (IsUp()) measurement_ = {now + duration / 4, now + duration};
+}
+
+Time Link::GetNextDeadline(const Node& node) const {
+  if (is_reset_requested_) return Time::zero();
+  return std::min(measurement_.end_time, channel_->GetNextDeadline(GetQueuedBytes(node)));
+}
+
+void Link::AddTo(PollSet& poll_set, bool expects_input) {
+  is_watched_ = !expects_input || HasOutput();
+  if (is_watched_) connection_.socket.AddTo(poll_set);
+}
+
+std::size_t Link::Receive(const PollSet& poll_set, Node& node) {
+  BufferedSocket& socket = connection_.socket;
+  if (!IsUp() || (is_watched_ && !poll_set.IsReadable(socket.GetDescriptor()))) return 0;
+  const std::size_t size =
+      socket.Receive([&](ByteView bytes) { return DeliverBytes(bytes, node); });
+  if (socket.HasEnded()) Disconnect(node, ReadClock());
+  return size;
+}
+
+std::size_t Link::Transmit(const PollSet& poll_set, Node& node, double forwarding_rate) {
+  const Time now = ReadClock();
+  if (is_reset_requested_) Disconnect(node, now);
+  channel_->Update(now);
+  if (channel_->DetectStall(now)) node.HandleLinkStalled(port_, now);
+  if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
+  padding_bytes_ += channel_->TakeProbeBytes(now);
+  if (measurement_.end_time != kNever) AdvanceMeasurement(now);
+  std::size_t sent_bytes = 0;
+  while (true) {
+    const std::size_t budget = channel_->GetBudget(GetQueuedBytes(node), now);
+    if (budget == 0 || sent_bytes >= kMaxTransmitBytes) break;
+    if (padding_bytes_ > 0) QueuePadding(node, budget);
+    const Frame frame = node.FillFrame(port_, budget, now);
+    if (frame.size == 0) break;
+    sent_bytes += frame.size;
+    node.SetCacheBypass(port_, channel_->Send(frame, now));
+  }
+  const Duration busy_time = sent_bytes > 0 ? channel_->GetBusyTime(sent_bytes) : Duration{};
+  if (busy_time > Duration{}) {
+    counters_.transmitted_bytes += sent_bytes;
+    counters_.busy_time += std::max(busy_time, ComputeTransmitTime(sent_bytes, forwarding_rate));
+    node.HandleInterfaceCounters(port_, counters_);
+  }
+  return sent_bytes;
+}
+
+pid_t Link::GetNeighborPid() const {
+  return IsUp() ? GetPeerCredentials(connection_.socket.GetDescriptor()).pid : 0;
+}
+
+PortReport Link::MakeReport(const Node& node) const {
+  PortReport report = ReadSocketCounters();
+  report.counts = node.GetLinkByteCounts(port_);
+  report.queued_bytes = node.GetQueuedBytes(port_);
+  report.is_connected = IsUp();
+  report.is_measuring = measurement_.end_time != kNever;
+  return report;
+}
+
+PortReport Link::ReadSocketCounters() const {
+  PortReport report = totals_;
+  if (!connection_.socket.IsOpen()) return report;
+  report.socket_bytes += connection_.socket.GetWrittenBytes();
+  report.kernel_sent_bytes += channel_->ReadSentBytes();
+  return report;
+}
+
+std::size_t Link::DeliverBytes(ByteView bytes, Node& node) const {
+  return IsUp() ? node.HandleLinkBytes(port_, bytes, ReadClock()) : bytes.size();
+}
+
+void Link::Disconnect(Node& node, Time now) {
+  if (!connection_.socket.IsOpen()) return;
+  const bool was_up = IsUp();
+  totals_ = ReadSocketCounters();
+  channel_->HandleDisconnection();
+  connection_ = {};
+  is_reset_requested_ = false;
+  padding_bytes_ = 0;
+  measurement_ = {};
+  if (!was_up) return;
+  spdlog::debug("link {} lost its connection", FormatDirection(port_));
+  node.HandleLinkDown(port_, now);
+}
+
+void Link::AdvanceMeasurement(Time now) {
+  padding_bytes_ = 2 * kMaxTransmitBytes;
+  if (now < measurement_.start_time) return;
+  if (!measurement_.start_bytes) {
+    measurement_ = {now, now + (measurement_.end_time - measurement_.start_time),
+                    channel_->ReadSentBytes()};
+  } else if (now >= measurement_.end_time) {
+    totals_.measured_bytes_per_second =
+        static_cast<double>(channel_->ReadSentBytes() - *measurement_.start_bytes) /
+        ConvertToSeconds(now - measurement_.start_time);
+    measurement_ = {};
+    padding_bytes_ = 0;
+  }
+}
+
+// Padding only fills what the node's own records leave of the budget.
+void Link::QueuePadding(Node& node, std::size_t budget) {
+  for (std::size_t queued_bytes = node.GetQueuedBytes(port_);
+       padding_bytes_ > 0 && queued_bytes < budget;) {
+    const std::size_t size =
+        std::min({padding_bytes_, budget - queued_bytes, kMaxPaddingRecordBytes});
+    node.SendPadding(port_, size);
+    padding_bytes_ -= size;
+    queued_bytes += size;
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+
+#include "net/link/emulated_wire.h"
+#include "net/link/link_connector.h"
+#include "net/link/port_report.h"
+#include "node/node.h"
+
+namespace hulmesh {
+
+// One port of a machine. It moves bytes between the node and the port's connection.
+class Link {
+ public:
+  Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now);
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+
+  [[nodiscard]] LinkDemand GetDemand() const;
+  // Replaces any earlier connection.
+  void Attach(AuthenticatedConnection connection, Node& node, Time now);
+  // Ends the connection without telling the node. May be called from within the node.
+  void RequestReset() { is_reset_requested_ = connection_.socket.IsOpen(); }
+  // Sets the fault of the emulated wire, if there is one; see link_fault.h.
+  void SetFraction(double fraction, Node& node, Time now);
+  // Fills the link with padding for `duration`. The report then has the rate that it carried.
+  void StartMeasurement(Duration duration, Time now);
+
+  // With `expects_input`, the next Receive reads without asking `poll_set`, which then does not
+  // watch the socket. That saves a callback in the kernel for each write and each read.
+  void AddTo(PollSet& poll_set, bool expects_input);
+  [[nodiscard]] Time GetNextDeadline(const Node& node) const;
+  // Both return the number of bytes moved. The interface counts as busy for at least the time that
+  // the bytes take at `forwarding_rate`, in bytes per second, unless that is 0.
+  std::size_t Receive(const PollSet& poll_set, Node& node);
+  std::size_t Transmit(const PollSet& poll_set, Node& node, double forwarding_rate);
+
+  // As in EmulatedWire.
+  void ReleaseFrames(Time now) {
+    if (wire_ != nullptr) wire_->ReleaseFrames(now);
+  }
+  [[nodiscard]] Time GetNextReleaseTime() const {
+    return wire_ != nullptr ? wire_->GetNextReleaseTime() : kNever;
+  }
+  [[nodiscard]] bool HasOutput() const { return connection_.socket.HasOutput(); }
+  // Returns whether a control message was written since the previous call.
+  [[nodiscard]] bool TakeControlFlag() {
+    return std::exchange(connection_.has_sent_control_message, false);
+  }
+
+  // Returns 0 unless the neighbor is connected by a Unix socket and is in this PID namespace.
+  [[nodiscard]] pid_t GetNeighborPid() const;
+  [[nodiscard]] PortReport MakeReport(const Node& node) const;
+
+ private:
+  struct Measurement {
+    Time start_time = kNever;  // After the buffers have filled.
+    Time end_time = kNever;
+    std::optional<std::uint64_t> start_bytes;
+  };
+
+  [[nodiscard]] bool IsUp() const { return connection_.socket.IsOpen() && !is_reset_requested_; }
+  // Includes padding that is still to be queued.
+  [[nodiscard]] std::size_t GetQueuedBytes(const Node& node) const {
+    return IsUp() ? node.GetQueuedBytes(port_) + padding_bytes_ : 0;
+  }
+  [[nodiscard]] PortReport ReadSocketCounters() const;
+  std::size_t DeliverBytes(ByteView bytes, Node& node) const;
+  void Disconnect(Node& node, Time now);
+  void AdvanceMeasurement(Time now);
+  void QueuePadding(Node& node, std::size_t budget);
+
+  Port port_;
+  LinkConnection connection_;
+  std::unique_ptr<LinkChannel> channel_;
+  EmulatedWire* wire_ = nullptr;  // `channel_`, if links are emulated.
+  bool is_reset_requested_ = false;
+  bool is_watched_ = true;
+  InterfaceCounters counters_;
+  std::size_t padding_bytes_ = 0;
+  Measurement measurement_;
+  PortReport totals_;  // The counters of earlier connections, and the latest measurement.
+};
+
+}  // namespace hulmesh

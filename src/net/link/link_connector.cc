@@ -1,0 +1,232 @@
+#include "net/link/link_connector.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "io/unix_socket.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The kernel would repeat a lost SYN after 1 s and 3 s. Dialing anew sooner brings all links of a
+// host back together, so that it does not rejoin through a few of them.
+constexpr Duration kConnectTimeout = 300ms;
+constexpr Duration kHandshakeTimeout = 3s;
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 200ms;
+constexpr Duration kWarningInterval = 60s;
+constexpr std::size_t kMaxAttemptCount = 32;
+// Holds what a link sends in the longest batching delay.
+constexpr int kLocalSendBufferBytes = 256 << 10;
+// Holds a whole round, because the part of a frame that does not fit is copied twice.
+constexpr int kUnlimitedSendBufferBytes = 1 << 20;
+
+std::uint64_t ComputeConfigDigest(ClusterConfig config) {
+  // Each host tunes these with its own math library, and sources need not agree on them.
+  config.static_link_prices.clear();
+  return HashBytes(Encode(ConvertConfigToJson(config).dump()));
+}
+
+// The name is as unique, and as widely reachable, as a loopback address.
+std::string MakeLocalSocketName(const TcpAddress& address) {
+  return "hulmesh/" + address.ToString();
+}
+
+// An abstract socket has no permissions, and only the start of a link is authenticated, so a
+// process of another user must not get between the two ends.
+void PrepareLocalLink(const FileDescriptor& socket, const ClusterConfig& config) {
+  const uid_t peer_user = GetPeerCredentials(socket).uid;
+  Require<IoError>(peer_user == geteuid(), "the peer runs as uid={}, and this node as uid={}",
+                   peer_user, geteuid());
+  SetSendBufferSize(
+      socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
+}
+
+std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses, AddressCheck check) {
+  std::vector<Listener> listeners;
+  listeners.reserve(addresses.size());
+  for (const TcpAddress& address : addresses)
+    listeners.emplace_back(ListenOnTcpSocket(address, check));
+  return listeners;
+}
+
+}  // namespace
+
+// A socket accepts the greeting as soon as it is connected.
+Time LinkConnector::Attempt::GetDeadline() const {
+  return start_time + (socket.HasOutput() ? kConnectTimeout : kHandshakeTimeout);
+}
+
+LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
+                             KeyLoader load_keys, MachineId machine)
+    : config_(config),
+      is_wired_(!deployment.link_ips.empty()),
+      load_keys_(std::move(load_keys)),
+      config_digest_(ComputeConfigDigest(config)),
+      machine_(machine),
+      tcp_listeners_(ListenOnAll(deployment.ListListenAddresses(config, machine),
+                                 is_wired_ ? AddressCheck::kNone : AddressCheck::kRequired)),
+      local_listener_(
+          ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
+  SetAddresses(deployment.GetPortAddresses(config, machine));
+}
+
+// With the addresses in the digest, a replaced host that still runs cannot take the spare's links.
+void LinkConnector::SetAddresses(const PortAddresses& addresses) {
+  addresses_ = addresses;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkAddresses link = addresses[port].value_or(LinkAddresses{});
+    const auto [low_ip, high_ip] = std::minmax(link.local.ip, link.remote.ip);
+    link_digests_[port] = HashBytes(Encode(config_digest_, low_ip, high_ip));
+  }
+}
+
+void LinkConnector::AddTo(PollSet& poll_set) const {
+  for (const Listener& listener : tcp_listeners_) listener.AddTo(poll_set);
+  local_listener_.AddTo(poll_set);
+  for (const Attempt& attempt : attempts_) attempt.socket.AddTo(poll_set);
+}
+
+Time LinkConnector::GetNextDeadline(const Demands& demands) const {
+  Time deadline = kNever;
+  for (const Attempt& attempt : attempts_) deadline = std::min(deadline, attempt.GetDeadline());
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (NeedsDial(port, demands)) deadline = std::min(deadline, dialers_[port].retry_time);
+  }
+  return deadline;
+}
+
+std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& poll_set,
+                                                                 const Demands& demands, Time now) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (!NeedsDial(port, demands) || now < dialers_[port].retry_time) continue;
+    try {
+      Dial(port, now);
+    } catch (const Error& error) {
+      LogFailure(error, now);
+      ScheduleRedial(port, /*has_succeeded=*/false, now);
+    }
+  }
+  std::vector<AuthenticatedConnection> connections;
+  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
+    const bool is_alive = AdvanceAttempt(*attempt, poll_set, demands, now);
+    if (is_alive && !attempt->handshake.IsComplete()) {
+      ++attempt;
+      continue;
+    }
+    if (attempt->dialed_port) ScheduleRedial(*attempt->dialed_port, is_alive, attempt->start_time);
+    if (is_alive) {
+      connections.push_back({attempt->handshake.GetPort().value_or(0),
+                             attempt->handshake.GetSession(), std::move(attempt->socket)});
+    }
+    attempt = attempts_.erase(attempt);
+  }
+  try {
+    for (Listener& listener : tcp_listeners_) AcceptConnections(listener, poll_set, now);
+    AcceptConnections(local_listener_, poll_set, now);
+  } catch (const Error& error) {
+    LogFailure(error, now);
+  }
+  return connections;
+}
+
+bool LinkConnector::NeedsDial(Port port, const Demands& demands) const {
+  return demands[port] == LinkDemand::kConnect && !dialers_[port].is_active &&
+         IsDialedLink(config_.topology, MakeLinkId(machine_, port));
+}
+
+void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port,
+                                 Time now) {
+  auto identity = std::make_unique<ClusterIdentity>(ClusterIdentity{load_keys_(), link_digests_});
+  const LinkHandshake handshake(*identity, config_.topology, machine_, dialed_port);
+  attempts_.push_back(
+      {BufferedSocket(std::move(descriptor)), std::move(identity), handshake, dialed_port, now});
+  attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
+}
+
+// On a shared network, Reno takes each lost packet for congestion, and every step waits for the
+// slowest link. BBR does not, but is slower on a saturated network, which unlimited links cause
+// (journal/packet-loss.md). A cable has one connection and no loss, and BBR's probing only idles
+// it.
+void LinkConnector::TuneRemoteLink(const FileDescriptor& socket) const {
+  if (config_.link_bytes_per_second > 0 && !is_wired_) RequestCongestionControl(socket, "bbr");
+}
+
+void LinkConnector::Dial(Port port, Time now) {
+  const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
+  dialers_[port].is_active = true;
+  if (addresses.uses_tcp) {
+    FileDescriptor descriptor =
+        ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "");
+    TuneRemoteLink(descriptor);
+    StartAttempt(std::move(descriptor), port, now);
+    return;
+  }
+  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(addresses.remote));
+  if (!descriptor.IsOpen()) {
+    ScheduleRedial(port, /*has_succeeded=*/false, now);
+    return;
+  }
+  PrepareLocalLink(descriptor, config_);
+  StartAttempt(std::move(descriptor), port, now);
+}
+
+void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_set, Time now) {
+  for (int count = 0; count < kPortCount; ++count) {
+    FileDescriptor descriptor = listener.Accept(poll_set);
+    if (!descriptor.IsOpen()) return;
+    if (&listener == &local_listener_) {
+      PrepareLocalLink(descriptor, config_);
+    } else {
+      TuneRemoteLink(descriptor);
+    }
+    // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
+    if (attempts_.size() >= kMaxAttemptCount) {
+      attempts_.erase(std::ranges::find_if(
+          attempts_, [](const Attempt& attempt) { return !attempt.dialed_port; }));
+    }
+    StartAttempt(std::move(descriptor), std::nullopt, now);
+  }
+}
+
+bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
+                                   const Demands& demands, Time now) {
+  bool is_rejected = false;
+  try {
+    if (poll_set.IsReadable(attempt.socket.GetDescriptor())) {
+      attempt.socket.Receive([&](ByteView bytes) { return attempt.handshake.HandleBytes(bytes); });
+    }
+  } catch (const Error& error) {
+    is_rejected = true;
+    LogFailure(error, now);
+  }
+  const std::optional<Port> port = attempt.handshake.GetPort();
+  if (port && demands[*port] == LinkDemand::kRefuse) return false;
+  attempt.socket.Queue(attempt.handshake.TakeOutput());
+  attempt.socket.Flush();
+  return !is_rejected && !attempt.socket.HasEnded() &&
+         (attempt.handshake.IsComplete() || now < attempt.GetDeadline());
+}
+
+void LinkConnector::LogFailure(const Error& error, Time now) {
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("rejected a link: {}", error.what());
+}
+
+void LinkConnector::ScheduleRedial(Port port, bool has_succeeded, Time attempt_time) {
+  Dialer& dialer = dialers_[port];
+  dialer.is_active = false;
+  dialer.backoff =
+      has_succeeded ? kMinBackoff : std::clamp(2 * dialer.backoff, kMinBackoff, kMaxBackoff);
+  dialer.retry_time = attempt_time + dialer.backoff;
+}
+
+}  // namespace hulmesh

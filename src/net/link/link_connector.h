@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "io/buffered_socket.h"
+#include "net/link/link_handshake.h"
+#include "net/link/listener.h"
+#include "operations/deployment/deployment.h"
+
+namespace hulmesh {
+
+struct AuthenticatedConnection {
+  Port port = 0;
+  std::uint32_t session = 0;
+  BufferedSocket socket;
+};
+
+enum class LinkDemand : std::uint8_t {
+  kNone,     // The link is connected. The peer may still replace the connection.
+  kConnect,  // The link has no connection.
+  kRefuse,   // The link is cut, so no handshake may succeed.
+};
+
+// Dials and accepts the connections of one machine, and authenticates them.
+class LinkConnector {
+ public:
+  using Demands = std::array<LinkDemand, kPortCount>;
+  // Called for each handshake, so that a rotation of the credentials needs no restart.
+  using KeyLoader = std::function<std::vector<LinkKey>()>;
+
+  // `config` must outlive the object. Throws IoError if the machine's port is in use.
+  LinkConnector(const ClusterConfig& config, const Deployment& deployment, KeyLoader load_keys,
+                MachineId machine);
+
+  // Takes the addresses after a neighbor's host has been replaced.
+  void SetAddresses(const PortAddresses& addresses);
+
+  void AddTo(PollSet& poll_set) const;
+  [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
+  // Advances all handshakes and returns those that are complete.
+  [[nodiscard]] std::vector<AuthenticatedConnection> HandleEvents(const PollSet& poll_set,
+                                                                  const Demands& demands, Time now);
+
+ private:
+  struct Attempt {
+    BufferedSocket socket;
+    std::unique_ptr<const ClusterIdentity> identity;
+    LinkHandshake handshake;
+    std::optional<Port> dialed_port;
+    Time start_time;
+
+    [[nodiscard]] Time GetDeadline() const;
+  };
+  struct Dialer {
+    bool is_active = false;
+    Time retry_time{};
+    Duration backoff{};
+  };
+
+  [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
+  void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
+  void TuneRemoteLink(const FileDescriptor& socket) const;
+  void Dial(Port port, Time now);
+  void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
+  // Returns false if the attempt has failed.
+  bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
+  void LogFailure(const Error& error, Time now);
+  void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
+
+  const ClusterConfig& config_;
+  PortAddresses addresses_;
+  const bool is_wired_;
+  const KeyLoader load_keys_;
+  const std::uint64_t config_digest_;
+  std::array<std::uint64_t, kPortCount> link_digests_{};
+  MachineId machine_;
+  std::vector<Listener> tcp_listeners_;
+  Listener local_listener_;
+  std::list<Attempt> attempts_;  // Oldest first.
+  std::array<Dialer, kPortCount> dialers_;
+  Time next_warning_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "net/link/cable_checker.h"
+#include "net/link/heartbeat_channel.h"
+#include "net/link/link.h"
+#include "net/link/stall_monitor.h"
+
+namespace hulmesh {
+
+// All links of one machine, with their connections, heartbeats and measurements. The event loop
+// waits through it, because frames on an emulated wire and datagrams are handled without a round.
+class LinkSet {
+ public:
+  // The references must outlive the object. `node` may be constructed later, before any other call.
+  // Throws IoError if one of the machine's ports is in use.
+  LinkSet(const StateDirectory& state_directory, const ClusterConfig& config,
+          const Deployment& deployment, MachineId machine, Node& node);
+
+  // Takes the addresses after a host has been replaced. Established connections stay.
+  void SetDeployment(const Deployment& deployment);
+  // Applies the saved faults of the emulated wires, if the cluster allows faults.
+  void LoadFaults();
+  // These three are as in Link.
+  void RequestReset(Port port) { links_[port].RequestReset(); }
+  void StartMeasurement(Duration duration);
+  [[nodiscard]] std::array<PortReport, kPortCount> MakeReports() const;
+
+  // Ignores all connections until `deadline`, or until a neighbor's wake-up.
+  void SleepUntil(Time deadline);
+  void AddTo(PollSet& poll_set, bool expects_input);  // As in Link.
+  // Returns the latest time for the next round.
+  [[nodiscard]] Time GetNextDeadline() const;
+  // Returns the latest time for the next SleepUntil, WaitUntil or round.
+  [[nodiscard]] Time GetNextReleaseTime() const;
+  // Like poll_set.WaitUntil.
+  void WaitUntil(PollSet& poll_set, Time deadline);
+  // Passes on the frames whose latency has elapsed. Returns false if a socket is full, which only
+  // the next round can wait for.
+  bool ReleaseFrames();
+  void RecordPolling(Duration duration) { stalls_.RecordPolling(duration); }
+
+  // Both return the number of bytes moved.
+  std::size_t Receive(const PollSet& poll_set);
+  std::size_t Transmit(const PollSet& poll_set);
+  // Tells the node how late the heartbeat thread is, and which silent neighbors on this host only
+  // wait for a CPU. Call it directly before Node::Poll.
+  void ReportSchedulingDelay(Time now);
+  // Takes the bytes that the round moved, and the delay before the next one.
+  void FinishRound(std::size_t link_bytes, Duration batching_delay);
+
+ private:
+  [[nodiscard]] LinkConnector::Demands GetDemands() const;
+  void HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat);
+  void PublishSessions();
+  void WakeNeighbors();
+  // Calls `wait` with `deadline`, and returns its result.
+  template <typename Wait>
+  bool MeasureWait(Time deadline, Wait wait);
+
+  const StateDirectory& state_directory_;
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  Node& node_;
+  const PortAddresses addresses_;
+  LinkConnector connector_;
+  CableChecker cables_;
+  std::deque<Link> links_;
+  HeartbeatChannel heartbeats_;
+  ThreadTimeReader thread_times_;
+  StallMonitor stalls_;
+  bool wakes_neighbors_ = false;
+  std::uint64_t decided_step_count_ = 0;
+};
+
+}  // namespace hulmesh

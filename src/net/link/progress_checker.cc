@@ -1,0 +1,48 @@
+#include "net/link/progress_checker.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kMaxStallTime = 5s;  // Several of the longest retransmission timeouts.
+constexpr double kMinFraction = 0.01;
+constexpr double kMinUnlimitedRate = 125'000;  // 1 Mbit/s.
+// Three segments a second. TCP delivers more unless its retransmission timeouts repeat.
+constexpr double kMaxBackoffRate = 4'500;
+constexpr Duration kMinBackoffTime = 3s;
+
+}  // namespace
+
+ProgressChecker::ProgressChecker(double nominal_rate)
+    : min_rate_(nominal_rate > 0 ? kMinFraction * nominal_rate : kMinUnlimitedRate) {}
+
+bool ProgressChecker::DetectStall(const TcpCounters& counters, std::uint64_t written_bytes,
+                                  Time now) {
+  next_time_ = now + kCheckInterval;
+  const Duration interval = now - std::exchange(previous_time_, now);
+  const std::uint64_t interval_bytes =
+      counters.acknowledged_bytes -
+      std::exchange(previous_acknowledged_bytes_, counters.acknowledged_bytes);
+  if (backlog_ && counters.acknowledged_bytes < backlog_->written_bytes) {
+    const TcpCounters& start = backlog_->counters;
+    const Duration elapsed_time = now - backlog_->time;
+    const bool is_slow =
+        static_cast<double>(counters.acknowledged_bytes - start.acknowledged_bytes) <
+        min_rate_ * ConvertToSeconds(elapsed_time);
+    // A receiver that is paused or waits for a CPU closes its window.
+    const bool is_receiver_late =
+        10 * (counters.receiver_limited_time - start.receiver_limited_time) > elapsed_time;
+    if (static_cast<double>(interval_bytes) < kMaxBackoffRate * ConvertToSeconds(interval))
+      backlog_->backoff_time += interval;
+    if (is_slow && !is_receiver_late)
+      return elapsed_time >= kMaxStallTime && backlog_->backoff_time >= kMinBackoffTime;
+  }
+  backlog_ = {now, counters, written_bytes};
+  return false;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,60 @@
+#include "net/link/progress_checker.h"
+
+#include <gtest/gtest.h>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Returns the first second at which a connection with a constant backlog counts as stalled, or 0.
+int FindStallSecond(double nominal_rate, std::uint64_t rate, std::uint64_t backlog_bytes,
+                    Duration receiver_limited_time_per_second = {}) {
+  ProgressChecker checker(nominal_rate);
+  TcpCounters counters;
+  for (int second = 0; second < 60; ++second) {
+    if (checker.DetectStall(counters, counters.acknowledged_bytes + backlog_bytes, second * 1s))
+      return second;
+    counters.acknowledged_bytes += rate;
+    counters.receiver_limited_time += receiver_limited_time_per_second;
+  }
+  return 0;
+}
+
+TEST(ProgressCheckerTest, DetectsBacklogThatHardlyMoves) {
+  EXPECT_EQ(FindStallSecond(125e6, 2'000, 256'000), 5);
+  EXPECT_EQ(FindStallSecond(0, 2'000, 256'000), 5);
+  EXPECT_EQ(FindStallSecond(125e6, 0, 100), 5);
+}
+
+TEST(ProgressCheckerTest, AcceptsIdleAndSlowLinksAndLateReceivers) {
+  EXPECT_EQ(FindStallSecond(125e6, 0, 0), 0);
+  EXPECT_EQ(FindStallSecond(125e6, 100, 100), 0);
+  EXPECT_EQ(FindStallSecond(1e6, 20'000, 4'000'000), 0);
+  EXPECT_EQ(FindStallSecond(125e6, 0, 256'000, 1s), 0);
+}
+
+TEST(ProgressCheckerTest, AcceptsSteadyShareOfCongestedUplink) {
+  EXPECT_EQ(FindStallSecond(0, 30'000, 256'000), 0);
+  EXPECT_EQ(FindStallSecond(125e6, 8'000, 256'000), 0);
+}
+
+TEST(ProgressCheckerTest, DistinguishesOneBackoffFromRepeatedOnes) {
+  const auto detect_stall = [](std::initializer_list<std::uint64_t> kilobytes_per_second) {
+    ProgressChecker checker(0);
+    TcpCounters counters;
+    Time now{};
+    bool has_stalled = checker.DetectStall(counters, 256'000, now);
+    for (const std::uint64_t kilobytes : kilobytes_per_second) {
+      counters.acknowledged_bytes += 1000 * kilobytes;
+      now += 1s;
+      has_stalled |= checker.DetectStall(counters, 256'000, now);
+    }
+    return has_stalled;
+  };
+  EXPECT_FALSE(detect_stall({13, 1, 4, 13, 26, 33, 33}));  // Measured on a congested uplink.
+  EXPECT_TRUE(detect_stall({3, 16, 1, 12, 7, 4, 0}));      // Measured at 45% loss.
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "net/link/link_channel.h"
+#include "net/link/progress_checker.h"
+#include "net/link/rate_estimator.h"
+
+namespace hulmesh {
+
+// A TCP connection over a real network, whose rate and backlog come from the kernel.
+class TcpChannel final : public LinkChannel {
+ public:
+  // A `nominal_rate` of 0 means unlimited; nothing is then measured. `is_emulated` says that an
+  // EmulatedWire limits the rate, so that the network is normally faster.
+  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated);
+
+  void HandleDisconnection() override;
+  void Update(Time now) override;
+
+  [[nodiscard]] std::size_t GetBudget(std::size_t queued_bytes, Time now) override;
+  bool Send(const Frame& frame, Time now) override;
+  [[nodiscard]] Time GetNextDeadline(std::size_t queued_bytes) const override;
+
+  [[nodiscard]] Duration GetBusyTime(std::size_t byte_count) const override {
+    return ComputeTransmitTime(byte_count, GetRate());
+  }
+  [[nodiscard]] std::size_t TakeProbeBytes(Time now) override {
+    return estimator_ ? estimator_->TakeProbeBytes(now) : 0;
+  }
+  [[nodiscard]] bool DetectStall(Time now) override;
+  [[nodiscard]] std::uint64_t ReadSentBytes() const override {
+    return ReadTcpCounters(connection_.socket.GetDescriptor()).sent_bytes;
+  }
+
+ private:
+  [[nodiscard]] double GetRate() const {
+    return estimator_ ? nominal_rate_ * estimator_->GetFraction() : 0;
+  }
+  void LimitKernelQueue();
+
+  LinkConnection& connection_;
+  double nominal_rate_;
+  bool is_emulated_;
+  ProgressChecker progress_{nominal_rate_};
+  std::optional<RateEstimator> estimator_;
+  std::uint64_t acknowledged_bytes_ = 0;
+  std::size_t kernel_queue_bytes_ = 0;  // The limit that the present socket has, or 0.
+};
+
+}  // namespace hulmesh

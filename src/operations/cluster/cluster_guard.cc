@@ -1,0 +1,122 @@
+#include "operations/cluster/cluster_guard.h"
+
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "base/check.h"
+#include "operations/cluster/cluster_processes.h"
+#include "operations/cluster/credential_rotation.h"
+#include "operations/cluster/process.h"
+#include "operations/cluster/start_reserve.h"
+#include "operations/cluster/state_changes.h"
+#include "operations/deployment/credentials.h"
+#include "runtime/cluster_log.h"
+
+namespace hulmesh {
+namespace {
+
+// Lock-free, because a signal handler reads it.
+struct GuardSlot {
+  std::atomic<bool> is_used = false;
+  std::atomic<int> socket = -1;
+  std::atomic<pid_t> pid = 0;
+};
+std::array<GuardSlot, 64> guard_slots;
+
+// Async-signal-safe.
+void FinishGuard(const GuardSlot& slot) {
+  const pid_t pid = slot.pid;
+  if (pid == 0) return;
+  shutdown(slot.socket, SHUT_WR);
+  while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+void HandleTermination(int signal) {
+  for (const GuardSlot& slot : guard_slots) FinishGuard(slot);
+  std::ignore = std::signal(signal, SIG_DFL);
+  std::ignore = std::raise(signal);
+}
+
+void InstallSignalHandlers() {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action {};
+    sigaction(signal, nullptr, &action);
+    if (action.sa_handler != SIG_DFL) continue;
+    action.sa_handler = HandleTermination;
+    sigfillset(&action.sa_mask);
+    sigaction(signal, &action, nullptr);
+  }
+}
+
+}  // namespace
+
+int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
+  int process_count = 0;
+  // Repeats, because another thread of the owner may have been restarting a node.
+  while (const int count = KillProcesses(ListPidPaths(state_directory))) process_count += count;
+  if (process_count > 0) {
+    AppendToClusterLog(state_directory, fmt::format("stopped {} processes", process_count));
+  }
+  if (removal == Removal::kNothing) return process_count;
+  ReleaseStartReserve(state_directory);
+  for (const std::filesystem::path& path :
+       {state_directory.GetConfigPath(), state_directory.GetMachinesRoot(),
+        state_directory.GetEtcdRoot(), state_directory.GetCredentialsDirectory(),
+        GetAlternateDirectory(state_directory.GetCredentialsDirectory()),
+        GetRotationScratchDirectory(state_directory), state_directory.GetDeploymentPath(),
+        GetDeploymentLockPath(state_directory)}) {
+    RemoveDirectoryTree(path);
+  }
+  if (removal == Removal::kAll) {
+    std::filesystem::remove(state_directory.GetLogPath());
+    rmdir(state_directory.GetRoot().c_str());  // Fails if it holds other files.
+  }
+  return process_count;
+}
+
+ClusterGuard::ClusterGuard(const StateDirectory& state_directory, Removal removal,
+                           const std::filesystem::path& executable) {
+  std::array<int, 2> sockets{};
+  CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()),
+                  "create a socket pair");
+  FileDescriptor own_end(sockets[0]);
+  const FileDescriptor helper_end(sockets[1]);
+  const pid_t pid = SpawnProcess({.arguments = {std::filesystem::canonical(executable), "down",
+                                                "--state-dir", state_directory.GetRoot(), "--guard",
+                                                std::to_string(static_cast<int>(removal))},
+                                  .log_path = state_directory.GetLogPath(),
+                                  .input_descriptor = helper_end.Get()});
+  while (guard_slots[slot_].is_used.exchange(true)) {
+    ++slot_;
+    Require(slot_ < guard_slots.size(), "one process can own at most {} clusters", slot_);
+  }
+  guard_slots[slot_].socket = own_end.Get();
+  guard_slots[slot_].pid = pid;
+  socket_ = std::move(own_end);
+  InstallSignalHandlers();
+}
+
+ClusterGuard::~ClusterGuard() {
+  FinishGuard(guard_slots[slot_]);
+  guard_slots[slot_].pid = 0;
+  guard_slots[slot_].is_used = false;
+}
+
+void ClusterGuard::Dismiss() { send(socket_.Get(), "", 1, MSG_NOSIGNAL); }
+
+void RunGuardProcess(const StateDirectory& state_directory, Removal removal) {
+  // A signal to all processes of a session or container must not end the helper first.
+  std::ignore = std::signal(SIGINT, SIG_IGN);
+  std::ignore = std::signal(SIGTERM, SIG_IGN);
+  char dismissal = 0;
+  if (read(STDIN_FILENO, &dismissal, 1) != 1) CleanUpCluster(state_directory, removal);
+}
+
+}  // namespace hulmesh

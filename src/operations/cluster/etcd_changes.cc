@@ -1,0 +1,195 @@
+#include "operations/cluster/etcd_changes.h"
+
+#include <thread>
+
+#include "base/check.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "operations/cluster/cluster_processes.h"
+#include "operations/cluster/etcd_health.h"
+#include "operations/cluster/etcd_member.h"
+#include "operations/cluster/host_checks.h"
+#include "operations/cluster/process.h"
+#include "operations/cluster/start_reserve.h"
+#include "operations/cluster/state_changes.h"
+#include "operations/deployment/credentials.h"
+#include "operations/etcd/deployment_records.h"
+#include "operations/etcd/etcd_membership.h"
+#include "runtime/cluster_log.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+// Exists from before a restart stops the member until that is healthy again.
+std::filesystem::path GetRestartMarkerPath(const StateDirectory& state_directory, int member) {
+  return state_directory.GetEtcdDirectory(member) / "is_restarting";
+}
+
+// Moves the leadership away from `member`. Throws IoError unless etcd has a quorum without it.
+void PrepareMemberStop(const StateDirectory& state_directory, int member) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+  std::vector<EtcdMemberEntry> others = ListEtcdMembers(gateway, deployment);
+  std::erase_if(others, [&](const EtcdMemberEntry& entry) { return entry.member == member; });
+  Require<IoError>(!others.empty(), "member {} is the only one of etcd", member);
+  const std::vector<EtcdMemberHealth> health = ReadEtcdHealth(state_directory);
+  for (const EtcdMemberEntry& other : others) {
+    Require<IoError>(health[other.member].IsHealthy(),
+                     "etcd would lose its quorum without member {}, because member {} of host {} "
+                     "is not healthy: {}",
+                     member, other.member,
+                     deployment.GetHostName(deployment.etcd_host_indexes[other.member]),
+                     health[other.member].error);
+  }
+  try {
+    TransferEtcdLeadership(state_directory, health, std::array{member});
+  } catch (const IoError&) {
+    // A concurrent transfer makes this one time out. The next check requires another leader.
+  }
+  RequireEtcdQuorumWithout(state_directory, health, std::array{member});
+}
+
+void WaitUntilHealthy(const StateDirectory& state_directory, int member, bool is_supervised,
+                      Time deadline) {
+  while (true) {
+    const EtcdMemberHealth health = ReadEtcdHealth(state_directory, std::array{member}).front();
+    if (health.IsHealthy()) return;
+    Require<Error>(is_supervised || FindProcess(state_directory.GetEtcdPidPath(member)),
+                   "etcd member {} exited; see {}", member,
+                   GetEtcdLogPath(state_directory, member).native());
+    Require<Error>(ReadClock() < deadline, "etcd member {} is not healthy at the timeout{}: {}",
+                   member, is_supervised ? ", and its service manager must restart it" : "",
+                   health.error);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// Returns false if another member has moved since the check of their health.
+bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
+  EtcdGateway gateway(ListEtcdAddresses(LoadDeployment(state_directory)), credentials);
+  Deployment planned = UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    SynchronizeDeployment(state_directory, config, gateway, deployment);
+  });
+  RequireUnreplacedHost(planned);
+  if (planned.IsLocalEtcdMember(member)) return true;
+  const std::string source = planned.GetHostName(planned.etcd_host_indexes.at(member));
+  planned.etcd_host_indexes.at(member) = planned.local_host_index;
+  ValidateCredentials(credentials, planned.ListEtcdIps());
+  std::ignore = FindEtcdProgram();
+  // The member may have run here before.
+  KillProcesses(std::array{state_directory.GetEtcdPidPath(member)});
+  CheckPorts(config, planned, {.etcd_members = {member}});
+  PrepareMemberStop(state_directory, member);
+
+  // The other two have a quorum, so it loses nothing if etcd still counts this copy.
+  RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+  CreatePrivateDirectory(state_directory.GetEtcdRoot());
+  CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
+  SyncDirectoryAndAncestors(state_directory.GetEtcdRoot());
+  const Deployment result = UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    ClaimEtcdMember(gateway, member, planned.etcd_generation, deployment);
+  });
+  if (!result.IsLocalEtcdMember(member)) {
+    RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+    return false;
+  }
+  AppendToClusterLog(state_directory,
+                     fmt::format("etcd member {} moves here from host {}", member, source));
+  return true;
+}
+
+// Returns whether a quorum of etcd confirms that `member` has joined on the host of its record.
+bool HasFinishedMove(const StateDirectory& state_directory, const Deployment& deployment,
+                     int member) {
+  try {
+    // Only a member that has joined answers on its client port.
+    EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                        state_directory.GetCredentialsDirectory());
+    std::ignore = ReadDeploymentVersion(gateway);
+    return true;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void AssignEtcdMember(const StateDirectory& state_directory, int member) {
+  // An unfinished move fails the next check, since its member does not answer at its new address.
+  while (!TryAssignEtcdMember(state_directory, member)) {
+  }
+}
+
+std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
+                                        const Deployment& deployment) {
+  std::vector<int> retained_members;
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    // A member that has moved ends by itself when etcd removes it.
+    if (deployment.IsLocalEtcdMember(member) ||
+        FindProcess(state_directory.GetEtcdPidPath(member))) {
+      continue;
+    }
+    if (HasEtcdData(state_directory, member) &&
+        !HasFinishedMove(state_directory, deployment, member)) {
+      retained_members.push_back(member);
+    } else {
+      RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+    }
+  }
+  return retained_members;
+}
+
+void StartEtcdMember(const StateDirectory& state_directory, int member,
+                     const std::filesystem::path& executable, Time deadline) {
+  if (!FindProcess(state_directory.GetEtcdPidPath(member))) {
+    UpdateEtcdReserves(state_directory);
+    SpawnEtcdMember(state_directory, member, executable);
+  }
+  WaitUntilHealthy(state_directory, member, /*is_supervised=*/false, deadline);
+}
+
+void RestartEtcdMember(const StateDirectory& state_directory, int member,
+                       const std::filesystem::path& executable, Time deadline,
+                       const std::function<void(const std::string&)>& report_progress) {
+  for (bool is_prepared = false; !is_prepared;) {
+    try {
+      PrepareMemberStop(state_directory, member);
+      is_prepared = true;
+    } catch (const IoError&) {
+      if (ReadClock() >= deadline) throw;
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  const bool is_supervised = IsEtcdMemberSupervised(state_directory, member);
+  const std::filesystem::path pid_path = state_directory.GetEtcdPidPath(member);
+  if (const auto process = FindProcess(pid_path); process && !process->IsVisible()) {
+    report_progress(
+        fmt::format("etcd member {} runs in another container; restart it now", member));
+    while (HasOutdatedCredentials(state_directory, member)) {
+      Require<Error>(ReadClock() < deadline,
+                     "etcd member {} runs in another container, and was not restarted before the "
+                     "timeout; the rotation is unfinished, and can be repeated",
+                     member);
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return WaitUntilHealthy(state_directory, member, /*is_supervised=*/true, deadline);
+  }
+  if (!is_supervised) WritePrivateFile(GetRestartMarkerPath(state_directory, member), "");
+  KillProcesses(std::array{pid_path});
+  if (is_supervised) return WaitUntilHealthy(state_directory, member, is_supervised, deadline);
+  FinishEtcdMemberRestart(state_directory, member, executable, deadline);
+}
+
+void FinishEtcdMemberRestart(const StateDirectory& state_directory, int member,
+                             const std::filesystem::path& executable, Time deadline) {
+  const std::filesystem::path marker_path = GetRestartMarkerPath(state_directory, member);
+  if (!std::filesystem::exists(marker_path)) return;
+  StartEtcdMember(state_directory, member, executable, deadline);
+  std::filesystem::remove(marker_path);
+}
+
+}  // namespace hulmesh

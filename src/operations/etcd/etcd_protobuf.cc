@@ -1,0 +1,165 @@
+#include "operations/etcd/etcd_protobuf.h"
+
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+using protozero::pbf_reader;
+using protozero::pbf_tag_type;
+using protozero::pbf_wire_type;
+using protozero::pbf_writer;
+
+constexpr const char* kAbsentKey = "absent";  // Never written.
+
+// Field numbers and enum values from rpc.proto and kv.proto of etcd's API version 3.
+enum TxnRequestField : std::uint8_t { kTxnCompare = 1, kTxnSuccess = 2, kTxnFailure = 3 };
+enum CompareField : std::uint8_t {
+  kCompareTarget = 2,
+  kCompareKey = 3,
+  kCompareCreateRevision = 5,
+  kCompareValue = 7,
+};
+enum CompareTarget : std::uint8_t { kTargetCreateRevision = 1, kTargetValue = 3 };
+// Of RequestOp and ResponseOp.
+enum OperationField : std::uint8_t { kOperationRange = 1, kOperationPut = 2, kOperationDelete = 3 };
+enum PutField : std::uint8_t { kPutKey = 1, kPutValue = 2 };
+// Of RangeRequest and, without the limit, of DeleteRangeRequest.
+enum RangeField : std::uint8_t { kRangeKey = 1, kRangeEnd = 2, kRangeLimit = 3 };
+enum ResponseField : std::uint8_t {
+  kResponseHeader = 1,
+  kTxnSucceeded = 2,
+  kTxnResponses = 3,
+  kRangeEntries = 2,
+  kStatusLeader = 4,
+};
+enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRaftTerm = 4 };
+enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryValue = 5 };
+
+void WriteKey(pbf_writer& message, pbf_tag_type field, const std::string& key) {
+  message.add_bytes(field, std::string(kEtcdKeyPrefix) + key);
+}
+
+void WriteValue(pbf_writer& message, pbf_tag_type field, const Bytes& value) {
+  message.add_bytes(field, reinterpret_cast<const char*>(value.data()), value.size());
+}
+
+void WriteRange(pbf_writer& transaction, TxnRequestField branch, OperationField kind,
+                const KeyRange& range) {
+  pbf_writer operation(transaction, branch);
+  pbf_writer request(operation, kind);
+  WriteKey(request, kRangeKey, range.begin);
+  if (!range.end.empty()) WriteKey(request, kRangeEnd, range.end);
+  if (kind == kOperationRange && range.limit != 0) request.add_int64(kRangeLimit, range.limit);
+}
+
+// The comparison is for equality by default.
+void WriteCondition(pbf_writer& transaction, const KeyValue& condition) {
+  pbf_writer compare(transaction, kTxnCompare);
+  WriteKey(compare, kCompareKey, condition.key);
+  if (condition.value.empty()) {
+    compare.add_enum(kCompareTarget, kTargetCreateRevision);
+    compare.add_int64(kCompareCreateRevision, 0);
+  } else {
+    compare.add_enum(kCompareTarget, kTargetValue);
+    WriteValue(compare, kCompareValue, condition.value);
+  }
+}
+
+// Returns `read` of each occurrence of `field` in `message`.
+template <typename Read>
+auto ReadField(std::string_view message, pbf_tag_type field, pbf_wire_type type, Read read) {
+  std::vector<std::invoke_result_t<Read, pbf_reader&>> values;
+  try {
+    for (pbf_reader reader(message.data(), message.size()); reader.next(field, type);) {
+      values.push_back(read(reader));
+    }
+  } catch (const protozero::exception& error) {
+    throw CorruptData(fmt::format("the response is not valid protobuf: {}", error.what()));
+  }
+  return values;
+}
+
+std::vector<std::string_view> ReadStrings(std::string_view message, pbf_tag_type field) {
+  return ReadField(message, field, pbf_wire_type::length_delimited, [](pbf_reader& reader) {
+    const protozero::data_view view = reader.get_view();
+    return std::string_view(view.data(), view.size());
+  });
+}
+
+// An absent field is empty or 0.
+std::string_view ReadString(std::string_view message, pbf_tag_type field) {
+  const auto values = ReadStrings(message, field);
+  return values.empty() ? std::string_view() : values.back();
+}
+
+std::uint64_t ReadInteger(std::string_view message, pbf_tag_type field) {
+  const auto values = ReadField(message, field, pbf_wire_type::varint,
+                                [](pbf_reader& reader) { return reader.get_uint64(); });
+  return values.empty() ? 0 : values.back();
+}
+
+std::string_view ReadHeader(std::string_view response) {
+  const std::string_view header = ReadString(response, kResponseHeader);
+  Require<CorruptData>(!header.empty(), "the response has no header");
+  return header;
+}
+
+}  // namespace
+
+std::string EncodeEtcdTransaction(const StoreRequest& request,
+                                  const std::set<std::string>& fence_keys) {
+  std::string message;
+  pbf_writer transaction(message);
+  if (request.condition) {
+    WriteCondition(transaction, *request.condition);
+    for (const std::string& key : fence_keys) WriteCondition(transaction, {key});
+  }
+  for (const KeyValue& entry : request.puts) {
+    pbf_writer operation(transaction, kTxnSuccess);
+    pbf_writer put(operation, kOperationPut);
+    WriteKey(put, kPutKey, entry.key);
+    WriteValue(put, kPutValue, entry.value);
+  }
+  for (const KeyRange& range : request.deletions) {
+    WriteRange(transaction, kTxnSuccess, kOperationDelete, range);
+  }
+  // Before 3.4.42, etcd can answer a read-only transaction with stale values after a pause or a
+  // change of the leader. A deletion sends it through the Raft log, and is allowed at the quota.
+  if (request.puts.empty() && request.deletions.empty()) {
+    WriteRange(transaction, kTxnSuccess, kOperationDelete, {kAbsentKey});
+  }
+  for (const KeyRange& range : request.reads) {
+    WriteRange(transaction, kTxnSuccess, kOperationRange, range);
+    WriteRange(transaction, kTxnFailure, kOperationRange, range);
+  }
+  return message;
+}
+
+EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
+  EtcdTransactionResult result{.raft_term = ReadInteger(ReadHeader(message), kHeaderRaftTerm)};
+  result.response.status = ReadInteger(message, kTxnSucceeded) != 0 ? StoreStatus::kApplied
+                                                                    : StoreStatus::kConditionFailed;
+  for (const std::string_view operation : ReadStrings(message, kTxnResponses)) {
+    for (const auto entry : ReadStrings(ReadString(operation, kOperationRange), kRangeEntries)) {
+      const std::string_view key = ReadString(entry, kEntryKey);
+      const std::string_view value = ReadString(entry, kEntryValue);
+      Require<CorruptData>(key.starts_with(kEtcdKeyPrefix),
+                           "the response has a key without prefix={}", kEtcdKeyPrefix);
+      result.response.values.push_back(
+          {std::string(key.substr(kEtcdKeyPrefix.size())), Bytes(value.begin(), value.end())});
+    }
+  }
+  return result;
+}
+
+EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message) {
+  const std::string_view header = ReadHeader(message);
+  return {.is_leader = ReadInteger(message, kStatusLeader) == ReadInteger(header, kHeaderMemberId),
+          .raft_term = ReadInteger(header, kHeaderRaftTerm)};
+}
+
+}  // namespace hulmesh

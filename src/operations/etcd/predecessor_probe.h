@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "operations/deployment/deployment.h"
+
+namespace hulmesh {
+
+// Returns whether a node or an etcd member of this host may run at `ip`. A paused one answers
+// nothing, so an open port counts unless it proves to be another program's or another cluster's.
+// The process must ignore SIGPIPE.
+[[nodiscard]] bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
+                                        const std::filesystem::path& credentials_directory,
+                                        const std::string& ip);
+
+}  // namespace hulmesh

@@ -1,0 +1,149 @@
+#include "operations/monitor/diagnosis.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "topology/redundancy_rule.h"
+
+namespace hulmesh {
+namespace {
+
+// Returns the experts whose hosts among `machines` match in at least one layer.
+template <typename Predicate>
+std::vector<int> FindExperts(const ClusterConfig& config, const MachineSet& machines,
+                             Predicate matches) {
+  const Placement placement = config.MakePlacement();
+  std::set<int> experts;
+  for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
+    const HostLists hosts = placement.ListLiveHosts(layer, machines);
+    for (int expert = 0; expert < config.expert_count; ++expert) {
+      if (matches(hosts[expert])) experts.insert(expert);
+    }
+  }
+  return {experts.begin(), experts.end()};
+}
+
+// Returns the bytes per second of each machine's port on the switch. The links of a slow machine
+// have lost no capacity, so they count in full.
+std::vector<double> ComputePortRates(const ClusterConfig& config, const ClusterStatus& status) {
+  const MachineSet slow_machines = FindSlowMachines(config.topology, status.links);
+  std::vector<double> rates(config.GetMachineCount());
+  for (const LinkStatus& link : status.links) {
+    if (!link.is_live) continue;
+    const MachineId machine = GetSender(link.link);
+    rates[machine] +=
+        (slow_machines.Contains(machine) ? 1 : link.step_fraction) * config.link_bytes_per_second;
+  }
+  return rates;
+}
+
+// The counts include the other experts of refused tokens, which are not sent, if they include an
+// expert without a host.
+double EstimateSentShare(const HostLists& live_hosts, const ClusterStatus& status,
+                         const StepStatus& step) {
+  for (std::size_t expert = 0; expert < status.expert_counts.size(); ++expert) {
+    if (status.expert_counts[expert] > 0 && live_hosts[expert].empty()) {
+      return 1 - static_cast<double>(step.refused_count) / step.token_count;
+    }
+  }
+  return 1;
+}
+
+// Returns, per machine, the expected number of tokens that have at least one expert there.
+std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const ClusterStatus& status,
+                                           std::span<const double> port_rates) {
+  const StepStatus& step = status.recent_steps.back();
+  const HostLists live_hosts =
+      config.MakePlacement().ListLiveHosts(step.layer, status.members - status.absent_workers);
+  const double sent_share = EstimateSentShare(live_hosts, status, step);
+  const double sent_count = std::max(1U, step.token_count - step.refused_count);
+  std::vector<double> received_counts(config.GetMachineCount());
+  for (int expert = 0; expert < config.expert_count; ++expert) {
+    double rate_sum = 0;
+    for (const MachineId host : live_hosts[expert]) rate_sum += port_rates[host];
+    if (rate_sum == 0) continue;
+    for (const MachineId host : live_hosts[expert]) {
+      const double copy_count =
+          sent_share * status.expert_counts[expert] * port_rates[host] / rate_sum;
+      received_counts[host] += copy_count * (1 - received_counts[host] / sent_count);
+    }
+  }
+  return received_counts;
+}
+
+}  // namespace
+
+std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status, bool includes_models) {
+  std::vector<MachineSet> host_sets;
+  for (const JobStatus& job : status.jobs) {
+    if (!job.two_call_ranks.IsEmpty()) host_sets.push_back(job.two_call_ranks & status.members);
+  }
+  if (host_sets.empty() || host_sets.size() < status.jobs.size() ||
+      !status.available_workers.IsEmpty()) {
+    host_sets.push_back(status.members - status.absent_workers);
+  }
+  if (includes_models)
+    host_sets.insert(host_sets.end(), status.model_hosts.begin(), status.model_hosts.end());
+  return host_sets;
+}
+
+std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& machines) {
+  return FindExperts(config, machines, [](const auto& hosts) { return hosts.empty(); });
+}
+
+std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
+                                            const MachineSet& machines) {
+  const RedundancyRule rule(config, MachineSet::MakeFull(config.GetMachineCount()));
+  return FindExperts(config, machines, [&](const auto& hosts) {
+    return !hosts.empty() && !rule.IsSatisfiedBy(hosts);
+  });
+}
+
+// Faults of cables affect single links, mostly in both directions. A machine that is short of CPU
+// time sends slowly on all of its links, while its neighbors do not.
+MachineSet FindSlowMachines(const Topology& topology, const std::vector<LinkStatus>& links) {
+  std::vector<bool> is_degraded(topology.GetLinkIdCount());
+  for (const LinkStatus& link : links) is_degraded[link.link] = IsDegraded(link);
+  MachineSet suspects;
+  MachineSet fast_machines;
+  std::vector<int> degraded_counts(topology.GetMachineCount());
+  for (const LinkStatus& link : links) {
+    const MachineId machine = GetSender(link.link);
+    if (link.is_live && !IsDegraded(link)) fast_machines.Insert(machine);
+    if (!IsDegraded(link) || is_degraded[topology.GetReverseLink(link.link)]) continue;
+    if (++degraded_counts[machine] > 1) suspects.Insert(machine);
+  }
+  return suspects - fast_machines;
+}
+
+std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,
+                                           const ClusterStatus& status) {
+  if (config.link_bytes_per_second == 0 || status.recent_steps.empty() ||
+      status.recent_steps.back().token_count == 0 ||
+      std::ssize(status.expert_counts) != config.expert_count) {
+    return std::nullopt;
+  }
+  const std::vector<double> port_rates = ComputePortRates(config, status);
+  const std::vector<double> received_counts = EstimateReceivedTokens(config, status, port_rates);
+  const int member_count = status.members.GetCount();
+  const double sent_count =
+      std::accumulate(received_counts.begin(), received_counts.end(), 0.0) / member_count;
+  const double remote_share = 1 - 1.0 / member_count;
+
+  const double dispatch_bytes = config.GetDispatchRowBytes();
+  const double result_bytes = config.GetResultRowBytes();
+  double seconds = 0;
+  for (int machine = 0; machine < config.GetMachineCount(); ++machine) {
+    if (port_rates[machine] == 0) continue;
+    const double input_bytes =
+        received_counts[machine] * dispatch_bytes + sent_count * result_bytes;
+    const double output_bytes =
+        sent_count * dispatch_bytes + received_counts[machine] * result_bytes;
+    seconds =
+        std::max(seconds, remote_share * std::max(input_bytes, output_bytes) / port_rates[machine]);
+  }
+  return seconds;
+}
+
+}  // namespace hulmesh

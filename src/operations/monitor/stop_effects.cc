@@ -1,0 +1,136 @@
+#include "operations/monitor/stop_effects.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "dataplane/transport/path_tree.h"
+#include "operations/monitor/diagnosis.h"
+#include "operations/monitor/problems.h"
+
+namespace hulmesh {
+namespace {
+
+// Returns the experts that have a host now, and have none among `remaining`. A worker does not
+// compute for a two-call job, nor the reverse, so each set of hosts counts by itself.
+std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
+                                    const MachineSet& remaining) {
+  std::vector<MachineSet> host_sets = ListExpertHostSets(status);
+  host_sets.push_back(status.members);  // For the workers and ranks that have not connected yet.
+  std::set<int> experts;
+  for (const MachineSet& hosts : host_sets) {
+    std::ranges::set_difference(FindUnhostedExperts(config, hosts & remaining),
+                                FindUnhostedExperts(config, hosts),
+                                std::inserter(experts, experts.end()));
+  }
+  return experts;
+}
+
+// A member that does not answer may belong to a quorum again in a moment, so silence proves
+// nothing.
+bool HasQuorumWithout(const Snapshot& snapshot, int host_index) {
+  const auto is_remaining = [&](const EtcdMemberHealth& health) {
+    return health.IsHealthy() && snapshot.deployment.etcd_host_indexes[health.member] != host_index;
+  };
+  return 2 * std::ranges::count_if(snapshot.etcd_members, is_remaining) > kEtcdMemberCount;
+}
+
+// Returns the members that remain connected.
+MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& status,
+                                  const MachineSet& local_machines,
+                                  std::vector<std::string>& effects) {
+  const MachineSet others = status.members - local_machines;
+  const MachineSet in_service = others - status.drained;
+  MachineSet remaining = others;
+  if (!in_service.IsEmpty()) {
+    const MachineSet component =
+        FindComponent(snapshot.config.topology, status, others, in_service.ToVector().front());
+    if (in_service.IsSubsetOf(component)) {
+      remaining = component;
+    } else {
+      effects.emplace_back("the other members are connected only through this host");
+    }
+  }
+  if (2 * remaining.GetCount() < status.members.GetCount()) {
+    effects.emplace_back("fewer than half of the members remain, so no step commits");
+  } else if (remaining.GetCount() == 1 && remaining != status.members &&
+             snapshot.config.copy_count > 1) {
+    effects.push_back(fmt::format("one member remains, so with --copies={} no step commits",
+                                  snapshot.config.copy_count));
+  }
+  const std::set<int> experts = FindLastHostedExperts(snapshot.config, status, remaining);
+  if (!experts.empty()) {
+    effects.push_back(fmt::format("experts {} lose their last host", FormatList(experts)));
+  }
+  const MachineSet current_hosts = snapshot.config.MakePlacement().GetAllHosts();
+  if (!((status.required_hosts - current_hosts) & local_machines & status.members).IsEmpty()) {
+    effects.emplace_back("an unfinished change of the placement still uses this host");
+  }
+  return remaining;
+}
+
+bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
+                     const MachineSet& local_machines, const MachineSet& remaining,
+                     bool deletes_data) {
+  if (!status.result_counts) return true;
+  const ResultCounts& counts = *status.result_counts;
+  // No count has the older unclaimed results whose only copy is on a dead machine's disk.
+  if (deletes_data && !local_machines.IsSubsetOf(status.members)) return true;
+  // Drained members that lose their connection may have the other copies, until the drain has moved
+  // those. It moves none if too few members are in service.
+  if (remaining != status.members - local_machines &&
+      (counts.repair_count > 0 ||
+       (status.members - status.drained).GetCount() < config.copy_count)) {
+    return true;
+  }
+  // Without a drained host, there may be too few racks or hosts for any result to be fully
+  // replicated.
+  if (local_machines.IsSubsetOf(status.drained) && counts.repair_count == 0) return false;
+  return config.copy_count == 1 || counts.under_replicated_count > 0;
+}
+
+}  // namespace
+
+bool HoldsEtcdQuorum(const Snapshot& snapshot, int host_index) {
+  return !snapshot.deployment.GetEtcdMembers(host_index).empty() &&
+         !HasQuorumWithout(snapshot, host_index);
+}
+
+MachineSet FindComponent(const Topology& topology, const ClusterStatus& status,
+                         const MachineSet& machines, MachineId origin) {
+  std::vector<std::uint8_t> link_costs(topology.GetLinkIdCount());
+  for (const LinkStatus& link : status.links) {
+    if (link.is_live && machines.Contains(topology.GetEndpoint(link.link).machine))
+      link_costs[link.link] = 1;
+  }
+  return PathTree(topology, link_costs, origin).GetSubtree(origin);
+}
+
+std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_data) {
+  std::vector<std::string> effects;
+  const Deployment& deployment = snapshot.deployment;
+  const bool affects_etcd = snapshot.has_running_etcd_member ||
+                            (deletes_data && !deployment.GetLocalEtcdMembers().empty());
+  if (affects_etcd && !HasQuorumWithout(snapshot, deployment.local_host_index))
+    effects.emplace_back("etcd loses its quorum, so no step commits");
+  const MachineSet local_machines(deployment.GetLocalMachines(snapshot.config));
+  if (snapshot.running_process_count == 0) {
+    if (deletes_data && !local_machines.IsEmpty()) {
+      effects.emplace_back("no node runs here to tell whether this host has a result's only copy");
+    }
+    return effects;
+  }
+  if (!snapshot.status) {
+    effects.emplace_back("the effect on experts and results is unknown, since no root answers");
+    return effects;
+  }
+  const ClusterStatus& status = *snapshot.status;
+  const MachineSet remaining = AppendEffectsOnMembers(snapshot, status, local_machines, effects);
+  if (MayHoldOnlyCopy(snapshot.config, status, local_machines, remaining, deletes_data)) {
+    effects.emplace_back("this host may have the only copy of some results");
+  }
+  return effects;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,38 @@
+#include "storage/replication/archive_client.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+void ArchiveClient::ReadRanges(std::vector<KeyRange> ranges, Handler handler) {
+  reads_.push_back({{.reads = std::move(ranges)}, std::move(handler)});
+}
+
+void ArchiveClient::HandleResponse(const StoreResponse& response) {
+  if (!is_awaiting_response_ || response.request_id != request_id_) return;
+  is_awaiting_response_ = false;
+  if (response.status == StoreStatus::kUnknown) return;
+  retry_time_ = {};
+  const Handler handler = std::move(reads_.front().handler);
+  reads_.pop_front();
+  handler(response.values);
+}
+
+void ArchiveClient::Poll(Time now) {
+  if (now < GetNextDeadline()) return;
+  is_awaiting_response_ = true;
+  retry_time_ = now + kRetryInterval;
+  reads_.front().request.request_id = ++request_id_;
+  host_.SendStoreRequest(reads_.front().request);
+}
+
+Time ArchiveClient::GetNextDeadline() const {
+  return reads_.empty() || is_awaiting_response_ ? kNever : retry_time_;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "storage/replication/copy_catalog.h"
+#include "storage/replication/disk_health.h"
+#include "storage/replication/store_peers.h"
+
+namespace hulmesh {
+
+// Writes the copies of undecided calls, this machine's own included, and confirms their seals.
+class BackupHolder {
+ public:
+  BackupHolder(const Registry& registry, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
+               DiskHealth& health)
+      : registry_(registry), peers_(peers), store_(store), catalog_(catalog), health_(health) {}
+
+  // Takes a sealed copy of an earlier process. It is never confirmed.
+  void AddRecoveredCopy(const SealRecord& record);
+  // Voids the seals that are waiting for rows or for a sync.
+  void EndEpoch();
+  // Drops the copies that cannot be sealed again. Requires that the registry has reached the epoch,
+  // and that HandleRegistryChanged has followed.
+  void BeginEpoch();
+  void HandleOutcome(const Outcome& outcome);
+  void HandleRegistryChanged();
+  // As in ResultStore.
+  void RequestSync(const CallId& call);
+
+  void HandleReservation(MachineId rank, const BackupReservation& message);
+  void HandleRow(MachineId rank, const BackupRow& message);
+  void HandleSeal(MachineId rank, const BackupSeal& message);
+  void HandleInquiry(MachineId rank, const BackupInquiry& message);
+  void HandleCancellation(MachineId rank, const BackupCancellation& message);
+  // Confirms the copies that are synced, and reports those that wait long.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct PendingCopy {
+    MachineId rank = 0;
+    std::optional<std::uint32_t> attempt;  // Empty for a recovered copy.
+    std::optional<CopyNumber> number;      // Empty once it is refused or cancelled.
+    std::uint32_t row_count = 0;
+    std::uint32_t stored_row_count = 0;
+    Bytes token_bitmap;
+    Duration initial_busy_time{};  // Of the disk.
+    bool is_refused = false;
+    bool is_sealed = false;            // In this epoch.
+    bool is_in_epoch = false;          // Its source has used it in this epoch.
+    std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
+  };
+  struct Confirmation {
+    SyncTicket ticket = 0;
+    MachineId rank = 0;
+    BackupId id;
+    Duration initial_busy_time{};
+    Time request_time{};  // Of its sync.
+  };
+
+  // Returns nullptr if the call is decided.
+  [[nodiscard]] PendingCopy* FindOrAddCopy(MachineId rank, const BackupId& id, bool& is_new);
+  // Returns nullptr if the copy takes no rows.
+  [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count,
+                                      const BackupInquiry* inquiry = nullptr);
+  void BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk);
+  void SealIfComplete(PendingCopy& copy, const BackupId& id);
+  [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
+  void RequestDueSync(Time now);
+  [[nodiscard]] Time GetReportTime() const;
+  // For a copy that has not got its space.
+  void RefuseCopy(PendingCopy& copy, const BackupId& id);
+  void DropRows(PendingCopy& copy);
+  // Returns the call's sealed copies, and drops its other ones.
+  [[nodiscard]] std::vector<CopyNumber> TakeSealedCopies(const CallId& call);
+
+  const Registry& registry_;
+  StorePeers& peers_;
+  CopyStore& store_;
+  CopyCatalog& catalog_;
+  DiskHealth& health_;
+  std::map<CallId, std::vector<PendingCopy>> copies_;
+  // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
+  // and one commit cover several calls of a pipelined job. Measurements:
+  // journal/pipelined-layers.md.
+  std::vector<Confirmation> deferred_confirmations_;
+  std::map<JobId, CallIndex> requested_calls_;  // The latest of RequestSync, until it is decided.
+  bool has_deferral_changed_ = false;
+  Time deferral_end_time_ = kNever;  // While they only wait for other copies of the same call.
+  std::deque<Confirmation> confirmations_;
+  Time report_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,483 @@
+#include "storage/replication/backup_source.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "storage/replication/decided_calls.h"
+#include "storage/replication/disk_health.h"
+#include "topology/copy_holders.h"
+
+namespace hulmesh {
+namespace {
+
+// Below the size at which malloc maps new pages for each block.
+constexpr std::size_t kMessageBlockBytes = 96 << 10;
+constexpr std::size_t kRowMessageHeadBytes = 46;
+// The first reclamation can coincide with the other ranks' attempts, and busy jobs can give each
+// one something to free.
+constexpr int kMinReclamationCount = 2;
+constexpr int kMaxReclamationCount = 8;
+// Of full or slow holders, after which a backup leaves its missing crash domains to a repair. Each
+// costs a round trip or a sync's timeout, and the avoidance of the first would expire meanwhile.
+constexpr int kMaxFailedHolderCount = 3;
+// Writing this much costs a disk about as much as a sync does.
+constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
+
+}  // namespace
+
+bool BackupSource::Backup::IsConfirmed() const {
+  return !holders.empty() && !is_awaiting_space &&
+         std::ranges::all_of(
+             holders, [](const Holder& holder) { return holder.state == HolderState::kConfirmed; });
+}
+
+std::vector<MachineId> BackupSource::Backup::ListHolders() const {
+  std::vector<MachineId> machines;
+  for (const Holder& holder : holders) {
+    if (!holder.is_replaced) machines.push_back(holder.machine);
+  }
+  return machines;
+}
+
+std::vector<MachineId> BackupSource::Backup::ListConfirmedHolders() const {
+  std::vector<MachineId> machines;
+  for (const Holder& holder : holders) {
+    if (holder.state == HolderState::kConfirmed) machines.push_back(holder.machine);
+  }
+  return machines;
+}
+
+BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incarnation)
+    : config_(dependencies.config),
+      registry_(dependencies.registry),
+      outcome_finder_(dependencies.outcome_finder),
+      host_(dependencies.host),
+      peers_(dependencies.peers),
+      policy_(dependencies.policy),
+      store_(dependencies.store),
+      local_holder_(dependencies.local_holder),
+      tracker_(dependencies.tracker),
+      slow_disks_(dependencies.slow_disks),
+      nearby_holders_(ListNearbyHolders(config_, peers_.GetMachine())),
+      small_copy_holders_(ListSmallCopyHolders(config_, peers_.GetMachine())),
+      all_candidates_(ListHolderCandidates(config_, peers_.GetMachine())),
+      next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))) {}
+
+void BackupSource::EndEpoch() {
+  is_active_ = false;
+  std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
+  for (auto& [call, backup] : backups_) {
+    backup.full_disks = {};
+    backup.failed_holder_count = 0;
+    backup.is_awaiting_space = false;
+    for (Holder& holder : backup.holders) holder.state = HolderState::kAwaitingInventory;
+  }
+}
+
+// The calls were undecided when the epoch began, so no new seal supersedes a committed one.
+void BackupSource::BeginEpoch() {
+  is_active_ = true;
+  for (auto& [call, backup] : backups_) {
+    if (backup.failure) continue;
+    const std::vector<MachineId> previous_holders = backup.ListHolders();
+    backup.holders.clear();
+    const bool has_holders = AddHolders(backup, HolderState::kAwaitingInventory, previous_holders);
+    HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
+  }
+}
+
+void BackupSource::HandleOutcome(const Outcome& outcome) { EndBackup(outcome.call, &outcome); }
+
+void BackupSource::HandleRegistryChanged() {
+  for (const CallId& call : FindDecidedCalls(backups_, registry_.jobs)) EndBackup(call, nullptr);
+}
+
+void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
+  const auto found = backups_.find(reply.id.call);
+  if (found == backups_.end() || found->second.id.attempt != reply.id.attempt) return;
+  Backup& backup = found->second;
+  const auto holder = std::ranges::find(backup.holders, sender, &Holder::machine);
+  if (holder == backup.holders.end() || holder->state == HolderState::kConfirmed) return;
+
+  if (reply.status == BackupStatus::kDiskFull || reply.status == BackupStatus::kDiskSlow) {
+    backup.holders.erase(holder);
+    ReplaceRefusingHolder(backup, sender, reply);
+  } else if (reply.status == BackupStatus::kAccepted &&
+             holder->state == HolderState::kAwaitingInventory) {
+    holder->state = HolderState::kStreaming;
+    SendMissingRows(backup, sender, reply.token_bitmap);
+  } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
+    const Duration wait = std::chrono::milliseconds(reply.sync_milliseconds);
+    const bool is_slow = slow_disks_.RecordSyncWait(sender, wait, backup.shortest_disk_time);
+    if (reply.status == BackupStatus::kConfirmed) {
+      const Duration disk_time =
+          std::max<Duration>(wait, std::chrono::milliseconds(reply.disk_milliseconds));
+      backup.shortest_disk_time =
+          std::min(disk_time, backup.shortest_disk_time.value_or(disk_time));
+      ConfirmHolder(backup, *holder);
+    } else if (reply.status == BackupStatus::kSyncing && is_slow) {
+      ReplaceSlowHolder(backup, *holder, wait);
+    }
+  }
+}
+
+void BackupSource::BeginResults(const ResultDescription& description) {
+  AbandonResults(description.call);
+  const auto [entry, is_new] = backups_.try_emplace(description.call);
+  Backup& backup = entry->second;
+  if (!is_new) {
+    // An outcome could not tell two contents apart that one rank has sealed in one epoch.
+    backup.is_abandoned = false;
+    backup.failure = {FailureCode::kAbandoned,
+                      fmt::format("rank {} has already run this call", peers_.GetMachine())};
+    changed_calls_.push_back(description.call);
+    return;
+  }
+  backup.description = description;
+  backup.id = {description.call, next_attempt_++};
+  backup.summary.token_count = description.token_count;
+  if (peers_.GetEpoch() == 0) return;
+  const bool has_holders =
+      AddHolders(backup, is_active_ ? HolderState::kStreaming : HolderState::kAwaitingInventory);
+  HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
+  if (!is_active_) return;
+  for (const Holder& holder : backup.holders) {
+    if (backup.HasAllRows()) {
+      SendToHolder(backup, holder.machine, {}, true);
+    } else {
+      AnnounceBackup(backup, holder.machine);
+    }
+  }
+}
+
+std::vector<MachineId> BackupSource::GetBackupHolders(const CallId& call) const {
+  const auto found = backups_.find(call);
+  if (found == backups_.end()) return {};
+  std::vector<MachineId> holders = found->second.ListHolders();
+  std::erase_if(holders, [&](MachineId holder) {
+    return holder == peers_.GetMachine() || !peers_.IsMember(holder);
+  });
+  holders.resize(std::min<std::size_t>(holders.size(), config_.copy_count - 1));
+  return holders;
+}
+
+void BackupSource::AppendResult(const CallId& call, const TokenResult& result,
+                                const BackupPaths& paths) {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || found->second.failure || found->second.is_abandoned) return;
+  Backup& backup = found->second;
+  HULMESH_CHECK(!backup.HasAllRows(), "the call has more than row_count={} rows", backup.row_count);
+  const StoredRow row = EncodeStoredRow(result, config_.compresses_rows, row_buffer_);
+  ++backup.row_count;
+  backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
+  backup.summary.digest += row.hash;
+  const BackupRow row_message{backup.id, backup.description.row_count, row};
+  const ByteView message = StoreMessage(backup, row_message);
+  for (const Holder& holder : backup.holders) {
+    if (holder.state != HolderState::kStreaming) continue;
+    if (holder.machine == peers_.GetMachine()) {
+      local_holder_.HandleRow(holder.machine, row_message);
+      if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
+    } else {
+      SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
+                   FindPath(paths, holder.machine));
+    }
+  }
+}
+
+BackupState BackupSource::GetBackupState(const CallId& call) const {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || found->second.is_abandoned) return {};
+  const Backup& backup = found->second;
+  if (backup.failure) return {.failure = backup.failure};
+  BackupState state{.is_confirmed = backup.IsConfirmed()};
+  if (backup.HasAllRows()) state.summary = backup.summary;
+  for (const Holder& holder : backup.holders) {
+    if (holder.state != HolderState::kConfirmed) state.awaited_holders.Insert(holder.machine);
+  }
+  if (backup.is_awaiting_space) state.awaited_holders.Insert(backup.last_full_disk);
+  return state;
+}
+
+std::vector<CallId> BackupSource::TakeChangedCalls() { return std::exchange(changed_calls_, {}); }
+
+void BackupSource::AbandonResults(const CallId& call) {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || registry_.jobs.IsDecided(call)) return;
+  Backup& backup = found->second;
+  // The root may still commit a confirmed backup, even in an epoch that has ended here.
+  if (is_active_ && !backup.IsConfirmed()) CancelHolders(backup);
+  if (is_active_ && backup.seal_epoch == peers_.GetEpoch()) {
+    backup.is_abandoned = true;
+    backup.messages.clear();
+  } else {
+    backups_.erase(found);
+  }
+}
+
+bool BackupSource::AddHolders(Backup& backup, HolderState state,
+                              std::span<const MachineId> preferred_holders) {
+  std::vector<MachineId> candidates = SortNearbyCandidates(backup);
+  candidates.insert(candidates.begin(), preferred_holders.begin(), preferred_holders.end());
+  while (!policy_.IsSufficient(backup.ListHolders())) {
+    const auto holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/true);
+    if (!holder) return false;
+    AddHolder(backup, *holder, state);
+  }
+  AddCrashDomainHolders(backup, state, candidates);
+  return true;
+}
+
+void BackupSource::AddCrashDomainHolders(Backup& backup, HolderState state,
+                                         std::span<const MachineId> first_candidates) {
+  if (backup.failed_holder_count >= kMaxFailedHolderCount) return;
+  while (policy_.LacksCrashDomain(backup.ListHolders())) {
+    const auto holder = SelectHolder(backup, first_candidates, /*accepts_slow_disk=*/false);
+    if (!holder || !policy_.AddsCrashDomain(backup.ListHolders(), *holder)) return;
+    AddHolder(backup, *holder, state);
+  }
+}
+
+std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {
+  std::vector<MachineId> candidates = nearby_holders_;
+  std::erase_if(candidates, [&](MachineId machine) { return !peers_.IsMember(machine); });
+  host_.SortBackupHolders(backup.description.layer, candidates);
+  candidates.insert(candidates.begin(), peers_.GetMachine());
+  if (config_.fsync && IsNextCall(backup.id.call) &&
+      store_.GetRequiredBytes(backup.description.row_count) <= kMaxSmallCopyBytes) {
+    candidates.insert(candidates.begin(), small_copy_holders_.begin(), small_copy_holders_.end());
+  }
+  return candidates;
+}
+
+std::optional<MachineId> BackupSource::SelectHolder(const Backup& backup,
+                                                    std::span<const MachineId> first_candidates,
+                                                    bool accepts_slow_disk) const {
+  return policy_.SelectHolder(backup.ListHolders(), first_candidates, all_candidates_,
+                              {backup.full_disks, slow_disks_.ListAvoidedDisks()},
+                              accepts_slow_disk);
+}
+
+std::optional<MachineId> BackupSource::SelectReplacement(const Backup& backup,
+                                                         MachineId slow_holder) const {
+  const std::vector<MachineId> candidates = SortNearbyCandidates(backup);
+  std::vector<MachineId> slow_disks = slow_disks_.ListAvoidedDisks();
+  std::ranges::copy_if(all_candidates_, std::back_inserter(slow_disks), [&](MachineId machine) {
+    return config_.host_indexes.empty() ||
+           config_.host_indexes[machine] == config_.host_indexes[slow_holder];
+  });
+  const std::optional<MachineId> holder =
+      policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
+                           {backup.full_disks, slow_disks}, /*accepts_slow_disk=*/false);
+  return holder ? holder : SelectHolder(backup, candidates, /*accepts_slow_disk=*/false);
+}
+
+void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState state) {
+  const auto replaced = std::ranges::find(backup.holders, machine, &Holder::machine);
+  if (replaced != backup.holders.end()) {
+    replaced->is_replaced = false;
+    return;
+  }
+  backup.holders.push_back({machine, state});
+  if (is_active_ && state == HolderState::kAwaitingInventory) {
+    peers_.SendBackupMessage(machine, BackupInquiry{backup.id, backup.description.row_count,
+                                                    slow_disks_.IsAvoided(machine)});
+  }
+}
+
+void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder, Duration sync_wait) {
+  if (policy_.IsSufficient(backup.ListConfirmedHolders())) {
+    holder.is_replaced = true;
+    ++backup.failed_holder_count;
+    return ConfirmIfComplete(backup);
+  }
+  // On a shared device, each further copy would slow all the others.
+  const int max_replacement_count = sync_wait < kDiskTimeout ? 1 : kMaxFailedHolderCount;
+  const auto is_replaced_on_same_host = [&](const Holder& other) {
+    const std::vector<std::uint16_t>& hosts = config_.host_indexes;
+    return other.is_replaced && (hosts.empty() || hosts[other.machine] == hosts[holder.machine]);
+  };
+  if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, is_replaced_on_same_host) ||
+      std::ranges::count_if(backup.holders, &Holder::is_replaced) >= max_replacement_count) {
+    return;
+  }
+  holder.is_replaced = true;
+  if (const std::optional<MachineId> machine = SelectReplacement(backup, holder.machine)) {
+    AddHolder(backup, *machine, HolderState::kAwaitingInventory);
+  } else {
+    holder.is_replaced = false;
+  }
+}
+
+void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
+  holder = {holder.machine, HolderState::kConfirmed};
+  ConfirmIfComplete(backup);
+}
+
+void BackupSource::ConfirmIfComplete(Backup& backup) {
+  const std::vector<MachineId> confirmed_holders = backup.ListConfirmedHolders();
+  if (!policy_.IsSufficient(confirmed_holders)) return;
+  backup.is_awaiting_space = false;
+  AddCrashDomainHolders(backup, HolderState::kAwaitingInventory, /*first_candidates=*/{});
+  const auto is_awaited = [&](const Holder& holder) {
+    return holder.state != HolderState::kConfirmed && !holder.is_replaced &&
+           policy_.AddsCrashDomain(confirmed_holders, holder.machine);
+  };
+  if (std::ranges::any_of(backup.holders, is_awaited)) return;
+  std::erase_if(backup.holders, [&](const Holder& other) {
+    if (other.state == HolderState::kConfirmed) return false;
+    peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id, other.is_replaced});
+    return true;
+  });
+  changed_calls_.push_back(backup.id.call);
+}
+
+void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
+                                         const BackupReply& reply) {
+  ++backup.failed_holder_count;
+  if (reply.status == BackupStatus::kDiskSlow) {
+    slow_disks_.AvoidDisk(machine);
+  } else {
+    backup.full_disks.Insert(machine);
+    backup.last_full_disk = machine;
+    backup.free_bytes = reply.free_bytes;
+  }
+  if (!backup.is_awaiting_space) CompleteHolders(backup);
+}
+
+void BackupSource::RequestSpace(Backup& backup) {
+  backup.is_awaiting_space = true;
+  const auto retry_holders = [this, id = backup.id](const ReclaimRequest::Reply& reply) {
+    const auto found = backups_.find(id.call);
+    if (found == backups_.end() || found->second.id.attempt != id.attempt) return;
+    Backup& backup = found->second;
+    if (!std::exchange(backup.is_awaiting_space, false)) return;
+    ++backup.reclamation_count;
+    backup.may_get_space = backup.reclamation_count <
+                           (reply.has_freed_space ? kMaxReclamationCount : kMinReclamationCount);
+    backup.full_disks = {};
+    CompleteHolders(backup);
+  };
+  peers_.SendRequest(peers_.GetRoot(),
+                     ReclaimRequest{store_.GetRequiredBytes(backup.description.row_count)},
+                     retry_holders);
+}
+
+void BackupSource::CompleteHolders(Backup& backup) {
+  if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
+  if (backup.may_get_space) return RequestSpace(backup);
+  CancelHolders(backup);
+  backup.messages.clear();
+  backup.failure = {
+      FailureCode::kNoCapacity,
+      fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
+                  "only {} bytes free beyond the reserve for etcd and logs, and machines {} all "
+                  "lack the space; free some with "
+                  "`hulmesh results release`, or submit fewer tokens",
+                  peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
+                  backup.last_full_disk, backup.free_bytes, backup.full_disks.ToString())};
+  changed_calls_.push_back(backup.id.call);
+}
+
+void BackupSource::CancelHolders(Backup& backup) {
+  backup.is_awaiting_space = false;
+  for (const Holder& holder : std::exchange(backup.holders, {})) {
+    peers_.SendBackupMessage(holder.machine, BackupCancellation{backup.id});
+  }
+}
+
+ByteView BackupSource::StoreMessage(Backup& backup, const BackupRow& message) {
+  const std::size_t size = kRowMessageHeadBytes + message.row.bytes.size();
+  if (backup.messages.empty() ||
+      backup.messages.back().size() + size > backup.messages.back().capacity()) {
+    const std::size_t later_bytes = (backup.description.row_count - backup.row_count) *
+                                    (kRowMessageHeadBytes + config_.GetResultRowBytes());
+    backup.messages.emplace_back().reserve(std::min(size + later_bytes, kMessageBlockBytes));
+  }
+  Bytes& block = backup.messages.back();
+  const std::size_t offset = block.size();
+  Writer writer(block);
+  writer.Write(BackupRow::kType);
+  writer.Write(message);
+  return ByteView(block).subspan(offset);
+}
+
+std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId holder) const {
+  for (const std::vector<Port>& path : paths) {
+    MachineId machine = peers_.GetMachine();
+    for (const Port port : path) {
+      machine = config_.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    }
+    if (machine == holder) return path;
+  }
+  return {};
+}
+
+bool BackupSource::IsNextCall(const CallId& call) const {
+  const Job* job = registry_.jobs.FindJob(call.job);
+  return job != nullptr && call.index == job->next_index;
+}
+
+// The later calls of a pipelined job share their syncs anyway.
+void BackupSource::AnnounceBackup(const Backup& backup, MachineId holder) {
+  if (!config_.fsync || !IsNextCall(backup.id.call)) return;
+  const BackupReservation message{backup.id, backup.description.row_count};
+  if (holder == peers_.GetMachine()) return local_holder_.HandleReservation(holder, message);
+  peers_.SendBackupBytes(backup.id.call.job, holder, {}, Encode(BackupReservation::kType, message));
+}
+
+void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
+                                std::span<const Port> path) {
+  const MachineId machine = peers_.GetMachine();
+  if (holder == machine && !row_message.empty()) {
+    local_holder_.HandleRow(machine, Decode<BackupRow>(row_message.subspan(1)));
+  }
+  if (!seals) {
+    if (holder != machine) peers_.SendBackupBytes(backup.id.call.job, holder, path, row_message);
+    return;
+  }
+  const ResultDescription& description = backup.description;
+  backup.seal_epoch = peers_.GetEpoch();
+  const BackupSeal seal{backup.id.attempt,
+                        {description.call, machine, description.client, peers_.GetEpoch(),
+                         description.row_count, backup.summary},
+                        tracker_.TakeUnsentReceipt(holder)};
+  if (holder == machine) return local_holder_.HandleSeal(machine, seal);
+  message_buffer_.assign(row_message.begin(), row_message.end());
+  Writer writer(message_buffer_);
+  writer.Write(BackupSeal::kType);
+  writer.Write(seal);
+  peers_.SendBackupBytes(backup.id.call.job, holder, path, message_buffer_);
+}
+
+void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap) {
+  for (const Bytes& block : backup.messages) {
+    for (Reader reader(block); !reader.GetRemainingBytes().empty();) {
+      const ByteView rest = reader.GetRemainingBytes();
+      reader.Take<StorageMessageType>();
+      if (ContainsToken(token_bitmap, reader.Take<BackupRow>().row.token_index)) continue;
+      SendToHolder(backup, holder, rest.first(rest.size() - reader.GetRemainingBytes().size()),
+                   false);
+    }
+  }
+  if (backup.HasAllRows()) SendToHolder(backup, holder, {}, true);
+}
+
+// The copies of an earlier epoch reach the tracker with their holders' inventories.
+void BackupSource::EndBackup(const CallId& call, const Outcome* known_outcome) {
+  const auto entry = backups_.extract(call);
+  if (entry.empty() || !entry.mapped().IsConfirmed()) return;
+  const auto track_result =
+      [this, epoch = peers_.GetEpoch(), holders = entry.mapped().ListHolders(),
+       token_count = entry.mapped().summary.token_count](const Outcome* outcome) {
+        const MachineId rank = peers_.GetMachine();
+        if (outcome == nullptr || epoch != peers_.GetEpoch() || !outcome->Includes(rank, epoch))
+          return;
+        tracker_.AddCopies({{outcome->step, rank}, outcome->call.job, token_count}, holders);
+      };
+  if (known_outcome != nullptr) return track_result(known_outcome);
+  outcome_finder_.FindOutcome(call, track_result);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "storage/replication/archive_client.h"
+#include "storage/replication/copy_transfer.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// Serves the requests of this machine's clients to fetch, release and list results. A request
+// starts over in each epoch, except that a fetch first continues its download.
+class ClientRequestService {
+ public:
+  using ClientRequest = std::variant<FetchRequest, ReleaseRequest, ListResultsRequest>;
+  struct Dependencies {
+    const ClusterConfig& config;
+    const Registry& registry;
+    OutcomeFinder& outcome_finder;
+    StorageHost& host;
+    StorePeers& peers;
+    CopyTransfer& transfer;
+    ArchiveClient& archive;
+  };
+
+  explicit ClientRequestService(const Dependencies& dependencies);
+
+  void EndEpoch();
+  // Requires that the registry has reached the epoch.
+  void BeginEpoch();
+  void AddRequest(ConnectionId connection, const ClientRequest& request);
+  void HandleConnectionClosed(ConnectionId connection);
+
+ private:
+  // New for each start of a request, so that a late callback finds none.
+  using TaskId = std::uint64_t;
+  struct Task {
+    TaskId id = 0;
+    ConnectionId connection = 0;
+    ClientRequest request;
+    std::size_t awaited_reply_count = 0;
+    // For a fetch.
+    ResultId result;
+    MachineSet tried_holders;
+    std::vector<MachineId> untried_holders;
+    std::vector<MachineId> slow_holders;  // Of the attempts with `timeout_count`.
+    std::uint8_t timeout_count = 0;
+    std::uint64_t download_id = 0;
+    bool is_outdated = false;  // An epoch has begun during the download.
+    bool is_received = false;
+    bool may_be_received = false;
+    bool is_tracked = false;
+    bool is_released = false;
+    bool has_asked_all_members = false;
+    bool has_asked_tracker_last = false;  // After all members, and after the latest download.
+    std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.
+    // For a list.
+    std::map<StepId, StoredStep> steps;
+  };
+  using Continuation = std::function<void(Task&)>;
+
+  // Returns a callback that passes the task and its own arguments to `function`, unless the task
+  // has ended.
+  template <typename Function>
+  [[nodiscard]] auto BindTask(const Task& task, Function function);
+  // Sends `request` to `machines`, and continues once `handle_reply` has had all replies.
+  template <typename Request, typename Handler>
+  void AskMachines(Task& task, std::span<const MachineId> machines, const Request& request,
+                   Handler handle_reply, const Continuation& continuation);
+  template <typename Reply>
+  void FinishTask(Task& task, Reply reply);
+  // Continues once the registry has `step`, or is known to have all outcomes so far.
+  void AwaitOutcome(Task& task, StepId step, const Continuation& continuation);
+
+  void StartTask(Task& task, const FetchRequest& request);
+  void LocateCopies(Task& task, std::span<const MachineId> machines);
+  void ContinueFetch(Task& task);
+  void DownloadCopy(Task& task, MachineId holder);
+  void EndDownload(Task& task, MachineId holder, DownloadStatus status, const Seal* seal);
+  void LookUpOutcome(Task& task);
+  void FailFetch(Task& task, FetchStatus status);
+  void ReportMissingResult(Task& task);
+  void StartTask(Task& task, const ReleaseRequest& request);
+  void StartTask(Task& task, const ListResultsRequest& request);
+
+  const ClusterConfig& config_;
+  const Registry& registry_;
+  OutcomeFinder& outcome_finder_;
+  StorageHost& host_;
+  StorePeers& peers_;
+  CopyTransfer& transfer_;
+  ArchiveClient& archive_;
+  bool is_active_ = false;
+  TaskId task_id_ = 0;
+  std::map<TaskId, Task> tasks_;
+  Bytes row_buffer_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "control/registry/registry.h"
+#include "storage/replication/retained_results.h"
+#include "storage/replication/storage_messages.h"
+
+namespace hulmesh {
+
+// The committed copies on this machine, and the sealed ones whose outcome is being looked up.
+class CopyCatalog {
+ public:
+  CopyCatalog(const Registry& registry, OutcomeFinder& outcome_finder, CopyStore& store);
+
+  [[nodiscard]] const auto& GetCopies() const { return copies_.GetEntries(); }
+  [[nodiscard]] std::optional<CopyNumber> FindCopy(ResultId id);
+  // Returns std::nullopt if the copy is absent, or would not survive a power loss.
+  [[nodiscard]] std::optional<CopyDescription> DescribeSyncedCopy(ResultId id) const;
+  // Takes a copy that has a commit record, and drops it if it is expired or a duplicate.
+  void AddCopy(ResultId id, JobId job, CopyNumber number);
+  void DropCopy(ResultId id) { copies_.Erase(id); }
+  // Both take a sealed copy of a decided call, and commit or drop it. `outcome` may be nullptr.
+  void ApplyOutcome(CopyNumber number, const Outcome* outcome);
+  void IdentifyCopy(CopyNumber number);
+  [[nodiscard]] bool HasUnidentifiedCopies() const { return unidentified_count_ > 0; }
+  // Returns the steps that recoveries of the log have skipped, up to the last one of each recovery
+  // for which this machine has a copy or a receipt.
+  [[nodiscard]] RangeSet FindDecidedSkippedSteps() const;
+
+  void HandleRetentionChanged() { copies_.HandleRetentionChanged(); }
+  void HandleReceipt(const Receipt& receipt) { copies_.HandleReceipt(receipt); }
+
+  // Call it before a sync starts and after one has completed. Requires that all copies of decided
+  // calls have been passed to this catalog.
+  void UpdateDurablePosition();
+  [[nodiscard]] LogPosition GetDurablePosition() const { return durable_position_; }
+  // Returns a range with all steps whose commit records may not be durable, as of the latest
+  // UpdateDurablePosition and later commits. It is {0, 0} if there are none.
+  [[nodiscard]] RangeSet::Range GetUnsyncedSteps() const;
+
+ private:
+  struct PositionMark {
+    SyncTicket ticket = 0;
+    LogPosition position = 0;
+  };
+
+  struct UnsyncedCommits {
+    SyncTicket ticket = 0;
+    RangeSet::Range steps;
+  };
+
+  const Registry& registry_;
+  OutcomeFinder& outcome_finder_;
+  CopyStore& store_;
+  RetainedResults<CopyNumber> copies_;
+  int unidentified_count_ = 0;
+  SyncTicket commit_ticket_ = 0;  // Covers all commit records so far.
+  std::deque<PositionMark> position_marks_;
+  std::deque<UnsyncedCommits> unsynced_commits_;
+  LogPosition durable_position_ = 0;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,205 @@
+#include "storage/replication/copy_transfer.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMinWindowBytes = 256 << 10;
+constexpr std::uint8_t kMaxWindowExponent = 4;
+// A fetch's window grows only from this round trip on. It stays short enough for concurrent fetches
+// to get a row before their clients try another node.
+constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
+constexpr Duration kMaxWindowDuration = std::chrono::seconds(1);
+// A link sends a message whole, so a larger one would delay control messages.
+constexpr std::size_t kChunkBytes = 8 << 10;
+constexpr std::size_t kMaxUnreadBytes = 1 << 20;
+// A client tries another node after 2 s without a row.
+constexpr Duration kFirstReadTimeout = std::chrono::seconds(1);
+constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
+
+}  // namespace
+
+void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
+  min_window_duration = std::min(min_window_duration, window_duration);
+  const bool is_latency_bound =
+      min_window_duration >= kLongRoundTripTime &&
+      window_duration <= std::min(min_window_duration * 3 / 2, kMaxWindowDuration);
+  window_exponent =
+      std::clamp<int>(window_exponent + (is_latency_bound ? 1 : -1), 0, kMaxWindowExponent);
+}
+
+void CopyTransfer::EndEpoch() {
+  for (PendingRead& read : reads_) read.address.reset();
+}
+
+void CopyTransfer::BeginEpoch() {
+  std::vector<std::uint64_t> download_ids;
+  download_ids.reserve(downloads_.size());
+  for (const auto& [id, download] : downloads_) download_ids.push_back(id);
+  for (const std::uint64_t id : download_ids) {
+    if (peers_.IsMember(downloads_.at(id).request.holder)) {
+      RequestWindow(id);
+    } else {
+      EndDownload(id, DownloadStatus::kInterrupted);
+    }
+  }
+}
+
+std::uint64_t CopyTransfer::StartDownload(DownloadRequest request) {
+  downloads_[++download_id_] = {std::move(request)};
+  RequestWindow(download_id_);
+  return download_id_;
+}
+
+void CopyTransfer::DiscardCorruptCopy(ResultId id) {
+  if (catalog_.FindCopy(id)) {
+    host_.LogWarning(fmt::format("the copy of step {} and rank {} is corrupt, and is dropped",
+                                 id.step, id.rank));
+    catalog_.DropCopy(id);
+  }
+  peers_.SendNotice(peers_.GetTracker(id.rank), CopyMissing{id});
+}
+
+void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequest& request) {
+  const auto report_missing_copy = [this, id = request.id](const ReplyAddress& requester) {
+    DiscardCorruptCopy(id);
+    peers_.SendReply(requester, ReadRequest::Reply{}, StoragePriority::kBulk);
+  };
+  const std::optional<CopyNumber> number = catalog_.FindCopy(request.id);
+  if (!number) return report_missing_copy(address);
+  // The last timeout is unlimited, since the requester would repeat that attempt without a delay.
+  const Duration timeout = request.timeout_count < kMaxTimeoutCount
+                               ? ScaleTimeout(kFirstReadTimeout, request.timeout_count)
+                               : kNever;
+  if (now_ >= GetReadDeadline(timeout)) return SendSlowReply(address);
+  reads_.push_back({address, timeout});
+  const RowChunk chunk{request.download_id, *store_.FindSeal(*number),
+                       MixBits(incarnation_) + *number, request.row_index};
+  const std::size_t window_bytes = kMinWindowBytes
+                                   << std::min(request.window_exponent, kMaxWindowExponent);
+  store_.StartRead(*number, request.row_index, window_bytes,
+                   [=, this](std::optional<std::span<const StoredRow>> rows) {
+                     const std::optional<ReplyAddress> requester = reads_.front().address;
+                     reads_.pop_front();
+                     if (!requester) return;
+                     if (!rows) return report_missing_copy(*requester);
+                     SendWindow(*requester, chunk, *rows);
+                   });
+}
+
+void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
+  const auto found = downloads_.find(chunk.download_id);
+  if (found == downloads_.end()) return;
+  Download& download = found->second;
+  if (!download.order_id) download.order_id = chunk.order_id;
+  download.has_order_changed |= download.order_id != chunk.order_id;
+  // The chunk before it may have been lost at the end of an epoch.
+  if (download.has_order_changed || chunk.row_index != download.row_count) return;
+  for (Reader reader(chunk.rows); !reader.GetRemainingBytes().empty();) {
+    const auto row = reader.Take<StoredRow>();
+    ++download.row_count;
+    download.digest += row.hash;
+    download.request.handle_row(chunk.seal, row);
+  }
+}
+
+void CopyTransfer::Poll(Time now) {
+  now_ = now;
+  for (PendingRead& read : reads_) {
+    read.start_time = std::min(read.start_time, now);
+    if (!read.address || now < GetReadDeadline(read.timeout)) continue;
+    SendSlowReply(*read.address);
+    read.address.reset();
+  }
+  for (auto& [id, download] : downloads_) {
+    if (download.has_window_ended) download.ResizeWindow(now - download.request_time);
+    if (download.has_window_ended || download.pause_time != kNever) RequestWindow(id);
+  }
+}
+
+Time CopyTransfer::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const PendingRead& read : reads_) {
+    if (read.start_time == kNever) return {};
+    if (read.address) deadline = std::min(deadline, GetReadDeadline(read.timeout));
+  }
+  // No event says that a client has read, so the checks become rarer while it does not.
+  for (const auto& [id, download] : downloads_) {
+    if (download.has_window_ended) return {};
+    if (download.pause_time == kNever) continue;
+    deadline = std::min(deadline, now_ + kMinPauseTime + (now_ - download.pause_time) / 4);
+  }
+  return deadline;
+}
+
+void CopyTransfer::SendWindow(const ReplyAddress& address, RowChunk chunk,
+                              std::span<const StoredRow> rows) {
+  Bytes bytes;
+  std::uint32_t row_index = chunk.row_index;
+  for (const StoredRow& row : rows) {
+    Writer(bytes).Write(row);
+    ++row_index;
+    if (bytes.size() < kChunkBytes && &row != &rows.back()) continue;
+    chunk.rows = bytes;
+    peers_.SendNotice(address.machine, chunk, StoragePriority::kBulk);
+    chunk.row_index = row_index;
+    bytes.clear();
+  }
+  peers_.SendReply(address, ReadRequest::Reply{.seal = chunk.seal, .end_row_index = row_index},
+                   StoragePriority::kBulk);
+}
+
+void CopyTransfer::SendSlowReply(const ReplyAddress& address) {
+  peers_.SendReply(address, ReadRequest::Reply{.is_disk_slow = true});
+}
+
+Time CopyTransfer::GetReadDeadline(Duration timeout) const {
+  return reads_.empty() || reads_.front().start_time == kNever || timeout == kNever
+             ? kNever
+             : reads_.front().start_time + timeout;
+}
+
+void CopyTransfer::RequestWindow(std::uint64_t download_id) {
+  Download& download = downloads_.at(download_id);
+  const DownloadRequest& request = download.request;
+  download.has_window_ended = false;
+  if (request.connection && host_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
+    download.pause_time = std::min(download.pause_time, now_);
+    return;
+  }
+  download.pause_time = kNever;
+  download.request_time = now_;
+  peers_.SendRequest(
+      request.holder,
+      ReadRequest{download_id, request.id, download.row_count, request.timeout_count,
+                  download.window_exponent},
+      std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
+}
+
+void CopyTransfer::HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,
+                                   const ReadRequest::Reply& reply) {
+  const auto found = downloads_.find(download_id);
+  if (found == downloads_.end()) return;
+  Download& download = found->second;
+  if (reply.is_disk_slow) return EndDownload(download_id, DownloadStatus::kDiskSlow);
+  if (!reply.seal) return EndDownload(download_id, DownloadStatus::kMissing);
+  if (download.has_order_changed) return EndDownload(download_id, DownloadStatus::kInterrupted);
+  const Seal& seal = *reply.seal;
+  if (reply.end_row_index > first_index && download.row_count < seal.row_count) {
+    if (!download.request.connection) return RequestWindow(download_id);
+    download.has_window_ended = true;
+    return;
+  }
+  if (seal.rank != download.request.id.rank || download.row_count != seal.row_count ||
+      download.digest != seal.summary.digest) {
+    return EndDownload(download_id, DownloadStatus::kMissing);
+  }
+  EndDownload(download_id, DownloadStatus::kComplete, &seal);
+}
+
+void CopyTransfer::EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal) {
+  downloads_.extract(download_id).mapped().request.handle_end(status, seal);
+}
+
+}  // namespace hulmesh

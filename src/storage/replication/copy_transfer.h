@@ -1,0 +1,107 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "storage/replication/copy_catalog.h"
+#include "storage/replication/store_peers.h"
+
+namespace hulmesh {
+
+// Each timeout of a disk doubles the next one, so that a transfer leaves a stalled disk, and yet
+// completes on disks that are all slow.
+inline constexpr std::uint8_t kMaxTimeoutCount = 10;
+[[nodiscard]] inline std::uint8_t IncrementTimeoutCount(std::uint8_t timeout_count) {
+  return std::min<int>(timeout_count + 1, kMaxTimeoutCount);
+}
+[[nodiscard]] inline Duration ScaleTimeout(Duration first_timeout, std::uint8_t timeout_count) {
+  return first_timeout * (1U << std::min(timeout_count, kMaxTimeoutCount));
+}
+
+enum class DownloadStatus : std::uint8_t {
+  kComplete,
+  kMissing,      // The holder has no intact copy.
+  kDiskSlow,     // The holder's disk has not read a window in time.
+  kInterrupted,  // The holder is no longer a member, or has the rows in another order now.
+};
+
+// Moves committed copies between machines, for fetches and for repair. The receiver pulls one
+// window at a time, and continues in the next epoch.
+class CopyTransfer {
+ public:
+  struct DownloadRequest {
+    ResultId id;
+    MachineId holder = 0;
+    std::uint8_t timeout_count = 0;
+    std::function<void(const Seal&, const StoredRow&)> handle_row;
+    // Gets a seal with kComplete, and otherwise nullptr.
+    std::function<void(DownloadStatus, const Seal*)> handle_end;
+    // The next window waits while this client connection has much unread output.
+    std::optional<ConnectionId> connection;
+  };
+
+  CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
+               std::uint64_t incarnation)
+      : host_(host), peers_(peers), store_(store), catalog_(catalog), incarnation_(incarnation) {}
+
+  void EndEpoch();
+  void BeginEpoch();
+  // Returns an id for CancelDownload. The handlers are called later.
+  std::uint64_t StartDownload(DownloadRequest request);
+  void CancelDownload(std::uint64_t download_id) { downloads_.erase(download_id); }
+  [[nodiscard]] bool HasDownload(std::uint64_t id) const { return downloads_.contains(id); }
+  // Drops this machine's copy, and tells the tracker.
+  void DiscardCorruptCopy(ResultId id);
+
+  void HandleReadRequest(const ReplyAddress& address, const ReadRequest& request);
+  void HandleRowChunk(const RowChunk& chunk);
+  // Both require an epoch.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Download {
+    DownloadRequest request;
+    std::uint32_t row_count = 0;
+    std::uint64_t digest = 0;
+    std::optional<std::uint64_t> order_id;
+    bool has_order_changed = false;
+    Time pause_time = kNever;  // Since when it has waited for its connection.
+    // The remaining fields serve only downloads with a connection.
+    bool has_window_ended = false;  // The next Poll measures its duration, and requests the next.
+    std::uint8_t window_exponent = 0;
+    Time request_time{};
+    Duration min_window_duration = kNever;
+
+    // Doubles the window while its duration is mostly latency, and otherwise halves it.
+    void ResizeWindow(Duration window_duration);
+  };
+  struct PendingRead {
+    std::optional<ReplyAddress> address;  // Empty once no reply is awaited.
+    Duration timeout{};
+    Time start_time = kNever;  // Until the next Poll.
+  };
+
+  void SendWindow(const ReplyAddress& address, RowChunk chunk, std::span<const StoredRow> rows);
+  void SendSlowReply(const ReplyAddress& address);
+  // Reads complete in order, so all of them wait for the oldest.
+  [[nodiscard]] Time GetReadDeadline(Duration timeout) const;
+  void RequestWindow(std::uint64_t download_id);
+  void HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,
+                       const ReadRequest::Reply& reply);
+  void EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal = nullptr);
+
+  StorageHost& host_;
+  StorePeers& peers_;
+  CopyStore& store_;
+  CopyCatalog& catalog_;
+  const std::uint64_t incarnation_;
+  Time now_{};
+  std::uint64_t download_id_ = 0;
+  std::map<std::uint64_t, Download> downloads_;
+  std::deque<PendingRead> reads_;
+};
+
+}  // namespace hulmesh

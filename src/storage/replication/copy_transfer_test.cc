@@ -1,0 +1,47 @@
+#include <gtest/gtest.h>
+
+#include "storage/replication/test_store_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Fetches a result of 16 MB through a machine without a copy. Returns the largest window in KiB.
+std::size_t MeasureLargestWindow(Duration latency, Duration byte_time) {
+  constexpr std::uint32_t kRowCount = 110000;
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.BeginResults(call, /*rank=*/0, kRowCount);
+  for (std::uint32_t index = 0; index < kRowCount; index += 500) {
+    cluster.AppendRows(call, /*rank=*/0, index, index + 500);
+    cluster.RunRound();
+  }
+  cluster.Run();
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Run();
+  cluster.machines[3].store->HandleFetch(1, {1, step, 0});
+  std::size_t largest_bytes = 0;
+  while (cluster.RunRound()) {
+    const std::size_t byte_count = std::exchange(cluster.bulk_bytes, 0);
+    largest_bytes = std::max(largest_bytes, byte_count);
+    cluster.now += latency + static_cast<std::int64_t>(byte_count) * byte_time;
+  }
+  const TestStoreCluster::Fetched fetched = cluster.TakeFetched(3).value();
+  EXPECT_EQ(fetched.reply.status, FetchStatus::kOk);
+  EXPECT_EQ(fetched.rows.size(), kRowCount);
+  return largest_bytes / 1024;
+}
+
+TEST(CopyTransferTest, WindowOfAFetchGrowsAtALongRoundTrip) {
+  EXPECT_GT(MeasureLargestWindow(/*latency=*/140ms, /*byte_time=*/8ns), 2048U);
+}
+
+TEST(CopyTransferTest, WindowOfAFetchStaysSmallAtAShortRoundTrip) {
+  EXPECT_LE(MeasureLargestWindow(/*latency=*/1ms, /*byte_time=*/1ns), 256U);
+  // On a slow link, one doubling shows that the rate is the limit.
+  EXPECT_LE(MeasureLargestWindow(/*latency=*/1ms, /*byte_time=*/160ns), 512U);
+}
+
+}  // namespace
+}  // namespace hulmesh

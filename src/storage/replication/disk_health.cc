@@ -1,0 +1,61 @@
+#include "storage/replication/disk_health.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kProbeInterval = std::chrono::seconds(5);
+constexpr Duration kMaxQuarantineTime = std::chrono::minutes(2);
+// A healthy disk must sync this much within kSlowSyncTime.
+constexpr std::size_t kMaxProbeBytes = 4 << 20;
+
+}  // namespace
+
+void DiskHealth::MarkSlow(std::uint32_t row_count) {
+  if (std::exchange(is_slow_, true)) return;
+  const bool is_relapse = now_ < probe_time_ + kMaxQuarantineTime;
+  quarantine_time_ = std::clamp(is_relapse ? 4 * quarantine_time_ : Duration(), kProbeInterval,
+                                kMaxQuarantineTime);
+  probe_time_ = now_ + quarantine_time_;
+  probe_row_count_ =
+      std::max<std::size_t>(1, std::min<std::size_t>(row_count, kMaxProbeBytes / row_bytes_));
+}
+
+void DiskHealth::Poll(Time now) {
+  now_ = now;
+  if (now >= GetProbeTime()) StartProbe();
+  if (!probe_ || !store_.GetLog().IsSynced(probe_->ticket)) return;
+  is_slow_ = now - probe_->start_time >= kSlowSyncTime;
+  if (is_slow_) probe_time_ = now + kProbeInterval;
+  probe_.reset();
+}
+
+Time DiskHealth::GetNextDeadline() const {
+  return std::min(GetProbeTime(),
+                  IsStalled() ? kNever : store_.GetLog().GetSyncDeadline(kDiskTimeout));
+}
+
+Time DiskHealth::GetProbeTime() const {
+  return is_slow_ && !probe_ && !store_.GetLog().IsSyncing() ? probe_time_ : kNever;
+}
+
+// A small sync says nothing about a disk whose bandwidth is capped, so the probe has rows. On a
+// full disk it has none.
+void DiskHealth::StartProbe() {
+  if (const std::optional<CopyNumber> number =
+          store_.BeginCopy(probe_row_count_, AllocationWait::kNone)) {
+    const Bytes row(row_bytes_);
+    for (std::uint32_t index = 0; index < probe_row_count_; ++index) {
+      if (!store_.AppendRow(*number, {.token_index = index, .bytes = row})) break;
+    }
+    store_.DropCopy(*number);
+  } else if (store_.GetLog().IsAllocating() && !store_.GetLog().HasLastAllocationFailed()) {
+    probe_time_ = now_ + kSlowSyncTime;
+    return;
+  }
+  probe_ = {store_.GetLog().RequestSync(), now_};
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "storage/store/copy_store.h"
+
+namespace hulmesh {
+
+// No shorter sync makes a disk count as slow.
+inline constexpr Duration kSlowSyncTime = std::chrono::milliseconds(200);
+
+// Whether this machine's disk is slow. Only a source can tell that it has become slow, by comparing
+// holders. The disk then takes no copies, and tests its recovery with one that no step waits for.
+// The reasons are in journal/slow-disks.md.
+class DiskHealth {
+ public:
+  DiskHealth(CopyStore& store, std::size_t row_bytes) : store_(store), row_bytes_(row_bytes) {}
+
+  // A copy of `row_count` rows was stored sooner on another disk that started later.
+  void MarkSlow(std::uint32_t row_count);
+  [[nodiscard]] bool IsSlow() const { return is_slow_; }
+  // True while a sync has lasted kDiskTimeout. That alone refuses no copy, since all other disks
+  // may be the same device.
+  [[nodiscard]] bool IsStalled() const {
+    return now_ >= store_.GetLog().GetSyncDeadline(kDiskTimeout);
+  }
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Probe {
+    SyncTicket ticket = 0;
+    Time start_time{};
+  };
+
+  [[nodiscard]] Time GetProbeTime() const;
+  void StartProbe();
+
+  CopyStore& store_;
+  const std::size_t row_bytes_;
+  Time now_{};
+  bool is_slow_ = false;
+  std::uint32_t probe_row_count_ = 0;
+  Duration quarantine_time_{};  // Grows with each relapse.
+  Time probe_time_{};           // Of the next probe, or of the one that has succeeded.
+  std::optional<Probe> probe_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,139 @@
+#include "storage/replication/repair_target.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+using Reply = RepairRequest::Reply;
+
+}  // namespace
+
+void RepairTarget::EndEpoch() {
+  syncing_copies_.clear();
+  for (auto& [id, repair] : repairs_) repair.address.reset();
+}
+
+void RepairTarget::HandleRequest(const ReplyAddress& address, RepairRequest request) {
+  if (request.action == RepairRequest::Action::kDrop) {
+    catalog_.DropCopy(request.id);
+    return peers_.SendReply(address, Reply::kUnavailable);
+  }
+  const Duration timeout = ScaleTimeout(kDiskTimeout, request.timeout_count);
+  if ((health_.IsSlow() && !request.accepts_slow_disk) ||
+      now_ >= store_.GetLog().GetSyncDeadline(timeout)) {
+    return peers_.SendReply(address, Reply::kDiskSlow);
+  }
+  if (request.action == RepairRequest::Action::kVerify) {
+    return VerifyCopy({request.id, address, timeout}, request.timeout_count);
+  }
+  const auto [entry, is_new] = repairs_.try_emplace(request.id);
+  entry->second.address = address;
+  entry->second.request = std::move(request);
+  if (is_new) ContinueRepair(entry->first);
+}
+
+void RepairTarget::Poll(Time now) {
+  now_ = now;
+  const ResultLog& log = store_.GetLog();
+  for (; !syncing_copies_.empty() && log.IsSynced(syncing_copies_.front().ticket);
+       syncing_copies_.pop_front()) {
+    ReportCopy(syncing_copies_.front());
+  }
+  for (SyncingCopy& copy : syncing_copies_) {
+    if (!copy.address || now < log.GetSyncDeadline(copy.timeout)) continue;
+    peers_.SendReply(*copy.address, Reply::kDiskSlow);
+    copy.address.reset();
+  }
+}
+
+Time RepairTarget::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const SyncingCopy& copy : syncing_copies_) {
+    if (copy.address) deadline = std::min(deadline, store_.GetLog().GetSyncDeadline(copy.timeout));
+  }
+  return deadline;
+}
+
+// A download from this machine checks each row and the digest, and drops a corrupt copy.
+void RepairTarget::VerifyCopy(const SyncingCopy& copy, std::uint8_t timeout_count) {
+  const auto end_download = [this, copy, epoch = peers_.GetEpoch()](DownloadStatus status,
+                                                                    const Seal* /*seal*/) {
+    if (epoch != peers_.GetEpoch()) return;
+    if (status == DownloadStatus::kComplete) return AwaitSync(copy);
+    peers_.SendReply(copy.address.value(), Reply::kUnavailable);
+  };
+  transfer_.StartDownload({copy.id, peers_.GetMachine(), timeout_count,
+                           [](const Seal&, const StoredRow&) {}, end_download});
+}
+
+void RepairTarget::ContinueRepair(ResultId id) {
+  Repair& repair = repairs_.at(id);
+  std::vector<MachineId>& holders = repair.request.holders;
+  std::erase_if(holders, [&](MachineId holder) { return !peers_.IsMember(holder); });
+  if (catalog_.FindCopy(id)) {
+    AwaitSync({id, repair.address, ScaleTimeout(kDiskTimeout, repair.request.timeout_count)});
+  } else if (!repair.refusal && !holders.empty()) {
+    const auto store_row = [this, &repair](const Seal& seal, const StoredRow& row) {
+      OpenCopy(repair, seal);
+      if (!repair.refusal && !store_.AppendRow(repair.number.value(), row)) RefuseCopy(repair);
+    };
+    transfer_.StartDownload({id, holders.back(), repair.request.timeout_count, store_row,
+                             std::bind_front(&RepairTarget::EndDownload, this, id)});
+    holders.pop_back();
+    return;
+  } else if (repair.address) {
+    peers_.SendReply(
+        *repair.address,
+        repair.refusal.value_or(repair.has_slow_source ? Reply::kSourceSlow : Reply::kUnavailable));
+  }
+  repairs_.erase(id);
+}
+
+void RepairTarget::OpenCopy(Repair& repair, const Seal& seal) {
+  if (repair.number || repair.refusal) return;
+  Require<CorruptData>(seal.row_count <= kMaxBatchTokenCount, "row_count={} is above {}",
+                       seal.row_count, kMaxBatchTokenCount);
+  repair.number = store_.BeginCopy(seal.row_count, repair.request.accepts_slow_disk
+                                                       ? AllocationWait::kUnlimited
+                                                       : AllocationWait::kUntilTimeout);
+  if (!repair.number) RefuseCopy(repair);
+}
+
+void RepairTarget::RefuseCopy(Repair& repair) {
+  repair.refusal = store_.GetLog().IsAllocating() ? Reply::kDiskSlow : Reply::kDiskFull;
+}
+
+void RepairTarget::EndDownload(ResultId id, DownloadStatus status, const Seal* seal) {
+  Repair& repair = repairs_.at(id);
+  repair.has_slow_source |= status == DownloadStatus::kDiskSlow;
+  if (seal != nullptr) OpenCopy(repair, *seal);
+  if (const std::optional<CopyNumber> number = std::exchange(repair.number, std::nullopt)) {
+    const bool is_complete = seal != nullptr && !repair.refusal;
+    if (is_complete && store_.SealCopy(*number, *seal, id.step)) {
+      catalog_.AddCopy(id, seal->call.job, *number);
+    } else {
+      if (is_complete) RefuseCopy(repair);
+      store_.DropCopy(*number);
+    }
+  }
+  ContinueRepair(id);
+}
+
+void RepairTarget::AwaitSync(SyncingCopy copy) {
+  copy.ticket = store_.GetLog().RequestSync();
+  syncing_copies_.push_back(copy);
+}
+
+// The copy may have been dropped meanwhile, or even replaced.
+void RepairTarget::ReportCopy(const SyncingCopy& copy) {
+  const std::optional<CopyDescription> description = catalog_.DescribeSyncedCopy(copy.id);
+  if (copy.address) {
+    peers_.SendReply(*copy.address, description ? Reply::kSynced : Reply::kUnavailable);
+  } else if (description) {
+    peers_.SendRequest(peers_.GetTracker(copy.id.rank), Inventory{{copy.id.rank}, {*description}},
+                       [](EmptyReply) {});
+  }
+}
+
+}  // namespace hulmesh

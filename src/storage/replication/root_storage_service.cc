@@ -1,0 +1,128 @@
+#include "storage/replication/root_storage_service.h"
+
+#include <algorithm>
+
+#include "storage/replication/sole_holders.h"
+
+namespace hulmesh {
+
+RootStorageService::RootStorageService(const ClusterConfig& config, const Registry& registry,
+                                       StorePeers& peers)
+    : config_(config),
+      registry_(registry),
+      peers_(peers),
+      limits_{static_cast<std::uint32_t>(config.GetRetainedStepCount(false)),
+              static_cast<std::uint32_t>(config.GetRetainedStepCount(true))} {
+  if (config.unclaimed_retention) {
+    limits_.unclaimed_milliseconds =
+        std::chrono::ceil<std::chrono::milliseconds>(*config.unclaimed_retention).count();
+  }
+}
+
+void RootStorageService::EndEpoch() {
+  inventoried_members_ = {};
+  reports_.clear();
+  repairing_members_ = {};
+  releases_.clear();
+  pins_.clear();
+}
+
+void RootStorageService::HandleInventoryComplete(MachineId sender,
+                                                 const InventoryComplete& notice) {
+  decided_skipped_steps_.Merge(notice.decided_skipped_steps);
+  inventoried_members_.Insert(sender);
+  if (inventoried_members_ != peers_.GetMemberSet()) return;
+  for (const MachineId member : peers_.GetMembers()) {
+    peers_.SendNotice(member, RepairStart{decided_skipped_steps_});
+  }
+}
+
+void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {
+  reports_[sender] = report;
+  repairing_members_.Erase(sender);
+  if (report.counts.repair_count > 0) repairing_members_.Insert(sender);
+  etcd_shortages_ = etcd_shortages_ & peers_.GetMemberSet();
+  if (report.is_etcd_short_of_space) {
+    etcd_shortages_.Insert(sender);
+  } else {
+    etcd_shortages_.Erase(sender);
+  }
+}
+
+void RootStorageService::HandleReleaseRequest(const ReplyAddress& address,
+                                              const LogReleaseRequest& request) {
+  const StepId end_step = request.steps.IsEmpty() ? 0 : request.steps.GetRanges().back().end;
+  Require<CorruptData>(end_step <= registry_.decided_step_count,
+                       "a release ends at step={}, but only {} steps are decided", end_step,
+                       registry_.decided_step_count);
+  releases_.push_back({address, request.steps});
+}
+
+void RootStorageService::HandleRegistryChanged() {
+  // In a later epoch, the count may come from the entries of another root.
+  if (registry_.epoch != peers_.GetEpoch()) return;
+  std::erase_if(releases_, [&](const Release& release) {
+    if (!release.update_count || registry_.results.GetUpdateCount() < *release.update_count) {
+      return false;
+    }
+    peers_.SendReply(release.address, EmptyReply{});
+    return true;
+  });
+}
+
+void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
+  ResultRetentionUpdated entry{limits_};
+  bool is_needed = registry_.results.GetLimits() != limits_;
+  for (Release& release : releases_) {
+    if (release.update_count) continue;
+    release.update_count = registry_.results.GetUpdateCount() + 1;
+    entry.released_steps.Merge(release.steps);
+    is_needed = true;
+  }
+  if (is_needed) entries.emplace_back(std::move(entry));
+  entries.insert(entries.end(), pins_.begin(), pins_.end());
+  pins_.clear();
+  ProposeRepairState(entries);
+}
+
+void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) const {
+  if (registry_.epoch != peers_.GetEpoch() || reports_.empty()) return;
+  if (registry_.repairs.IsRepairComplete()) {
+    if (!repairing_members_.IsEmpty()) entries.emplace_back(RepairResumed{});
+  } else if (!std::ranges::all_of(registry_.repairs.GetPeriods(),
+                                  &RepairHistory::Period::is_degraded) &&
+             std::ranges::any_of(
+                 reports_, [](const auto& entry) { return entry.second.counts.lost_count > 0; })) {
+    // A departed machine may have the last intact copy, which the tracker forgets at a restart.
+    entries.emplace_back(RepairResumed{});
+  } else if (repairing_members_.IsEmpty() && reports_.size() == peers_.GetMembers().size()) {
+    entries.emplace_back(RepairCompleted{ComputeSoleHolders(config_, registry_)});
+  }
+}
+
+std::optional<MachineSet> RootStorageService::FindSoleHolders() const {
+  if (!registry_.repairs.IsRepairComplete()) return std::nullopt;
+  return FindHoldersOfUntrackedResults(registry_);
+}
+
+std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {
+  if (reports_.empty() || reports_.size() < peers_.GetMembers().size()) return std::nullopt;
+  ResultCounts totals;
+  for (const auto& [machine, report] : reports_) {
+    totals.under_replicated_count += report.counts.under_replicated_count;
+    totals.repair_count += report.counts.repair_count;
+    totals.lost_count += report.counts.lost_count;
+    totals.unclaimed_count += report.counts.unclaimed_count;
+  }
+  return totals;
+}
+
+MachineSet RootStorageService::GetSlowDisks() const {
+  MachineSet machines;
+  for (const auto& [machine, report] : reports_) {
+    machines = machines | MachineSet(report.slow_disks);
+  }
+  return machines;
+}
+
+}  // namespace hulmesh

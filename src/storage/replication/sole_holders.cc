@@ -1,0 +1,36 @@
+#include "storage/replication/sole_holders.h"
+
+#include "storage/replication/holder_policy.h"
+
+namespace hulmesh {
+
+MachineSet ComputeSoleHolders(const ClusterConfig& config, const Registry& registry) {
+  MachineSet holders = registry.repairs.GetSoleHolders();
+  HolderPolicy policy(config);
+  for (const RepairHistory::Period& period : registry.repairs.GetPeriods()) {
+    if (period.is_degraded) {
+      holders = holders | period.departed;
+      continue;
+    }
+    policy.SetMembers(period.members, period.drained);
+    const std::vector<MachineId> departed =
+        policy.RemoveExcluded((period.departed & period.members).ToVector());
+    if (policy.IsSufficient(departed)) holders = holders | MachineSet(departed);
+  }
+  return holders - registry.members;
+}
+
+MachineSet FindHoldersOfUntrackedResults(const Registry& registry) {
+  const ResultRetention& results = registry.results;
+  StepId oldest_step = results.GetFirstUnexpiredStep();
+  if (const auto released = results.GetReleasedSteps().FindRange(oldest_step))
+    oldest_step = released->end;
+  if (results.IsRecent(oldest_step, /*job=*/0)) return {};
+  MachineSet holders;
+  for (const MachineId machine : registry.repairs.GetSoleHolders().ToVector()) {
+    if (results.WasMemberSince(machine, oldest_step)) holders.Insert(machine);
+  }
+  return holders;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "control/registry/registry.h"
+
+// No tracker knows an unclaimed result beyond the recent steps whose copies are all on absent
+// machines. These functions return the machines that may have such a result.
+namespace hulmesh {
+
+// Returns RepairCompleted::sole_holders for a repair that is complete in the registry's epoch.
+[[nodiscard]] MachineSet ComputeSoleHolders(const ClusterConfig& config, const Registry& registry);
+
+// Returns the recorded sole holders that were members during a step that is neither recent, nor
+// released, nor expired.
+[[nodiscard]] MachineSet FindHoldersOfUntrackedResults(const Registry& registry);
+
+}  // namespace hulmesh

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "control/registry/registry.h"
+#include "storage/replication/storage_host.h"
+#include "storage/replication/storage_messages.h"
+
+namespace hulmesh {
+
+// Where the reply to a request goes.
+struct ReplyAddress {
+  MachineId machine = 0;
+  std::uint64_t request_id = 0;
+};
+
+// The result stores of one epoch, as one of them sees them, and its messages to them.
+class StorePeers {
+ public:
+  StorePeers(MachineId machine, const Registry& registry, StorageHost& host)
+      : machine_(machine), registry_(registry), host_(host) {}
+
+  // Forgets all requests. `epoch` is 0 if this machine is not a member.
+  void SetEpoch(Epoch epoch, MachineId root, const MachineSet& members);
+  [[nodiscard]] MachineId GetMachine() const { return machine_; }
+  [[nodiscard]] Epoch GetEpoch() const { return epoch_; }
+  [[nodiscard]] MachineId GetRoot() const { return root_; }
+  [[nodiscard]] bool IsMember(MachineId machine) const { return members_.Contains(machine); }
+  [[nodiscard]] const MachineSet& GetMemberSet() const { return members_; }
+  [[nodiscard]] const std::vector<MachineId>& GetMembers() const { return member_list_; }
+  // Returns the member that tracks, counts and repairs the copies of `rank`.
+  [[nodiscard]] MachineId GetTracker(MachineId rank) const;
+
+  // Does nothing outside an epoch.
+  void SendBytes(MachineId destination, StoragePriority priority, ByteView message);
+  // Likewise. `destination` must be another machine.
+  void SendBackupBytes(JobId job, MachineId destination, std::span<const Port> path,
+                       ByteView message) {
+    if (IsMember(destination)) host_.SendBackup(job, destination, path, message);
+  }
+  template <typename Message>
+  void SendBackupMessage(MachineId destination, const Message& message) {
+    SendBytes(destination, StoragePriority::kControl, Encode(Message::kType, message));
+  }
+  template <typename Message>
+  void SendNotice(MachineId destination, const Message& message,
+                  StoragePriority priority = StoragePriority::kControl) {
+    SendWithHeader(destination, priority, Message::kType, 0, message);
+  }
+  // `handle_reply` is not called if the epoch ends first.
+  template <typename Request, typename Handler>
+  void SendRequest(MachineId destination, const Request& request, Handler handle_reply) {
+    reply_handlers_[++request_id_] = [handle_reply](ByteView fields) {
+      handle_reply(Decode<typename Request::Reply>(fields));
+    };
+    SendWithHeader(destination, StoragePriority::kControl, Request::kType, request_id_, request);
+  }
+  template <typename Reply>
+  void SendReply(const ReplyAddress& address, const Reply& reply,
+                 StoragePriority priority = StoragePriority::kControl) {
+    SendWithHeader(address.machine, priority, StorageMessageType::kReply, address.request_id,
+                   reply);
+  }
+  void HandleReply(std::uint64_t request_id, ByteView fields);
+
+  // Messages to this machine do not pass through the host.
+  [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
+  [[nodiscard]] std::vector<Bytes> TakeLocalMessages();
+
+ private:
+  template <typename Message>
+  void SendWithHeader(MachineId destination, StoragePriority priority, StorageMessageType type,
+                      std::uint64_t request_id, const Message& message) {
+    SendBytes(destination, priority,
+              Encode(type, MessageHeader{registry_.position, request_id}, message));
+  }
+
+  const MachineId machine_;
+  const Registry& registry_;
+  StorageHost& host_;
+  Epoch epoch_ = 0;
+  MachineId root_ = kNoMachine;
+  MachineSet members_;
+  std::vector<MachineId> member_list_;
+  std::uint64_t request_id_ = 0;
+  std::map<std::uint64_t, std::function<void(ByteView)>> reply_handlers_;
+  std::vector<Bytes> local_messages_;
+};
+
+}  // namespace hulmesh

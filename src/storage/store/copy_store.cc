@@ -1,0 +1,350 @@
+#include "storage/store/copy_store.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr CopyNumber kStateOwner = 0;
+constexpr std::size_t kMaxReceiptRangeCount = 1024;
+constexpr std::size_t kCompactionBatchBytes = 1 << 20;
+constexpr std::size_t kSealRecordBytes = 80;
+// Metadata shares the sync of the next copy. It gets its own after kMetadataDelay, or later if
+// copies or changes have been following each other within kMaxStepGap. While a copy is being
+// written, it waits for kBusyMetadataDelay. Measurements: journal/result-log.md and small-syncs.md.
+constexpr Duration kMetadataDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxStepGap = std::chrono::milliseconds(500);
+constexpr Duration kBusyMetadataDelay = std::chrono::seconds(2);
+
+}  // namespace
+
+CopyStore::CopyStore(Disk& disk, std::size_t row_bytes, std::uint64_t seed)
+    : row_bytes_(row_bytes),
+      log_(disk, kRowRecordHeadBytes + row_bytes, seed),
+      // Machines that share a disk must not all sync at the same moment.
+      max_metadata_delay_(kMaxStepGap + Duration(MixBits(seed) % (kMaxStepGap / 2).count())) {
+  RecoverCopies();
+}
+
+void CopyStore::RecoverCopies() {
+  struct RecoveredRow {
+    RecordLocation location;
+    std::uint64_t hash = 0;
+  };
+  // Compaction leaves a row in two places, of which the later one counts.
+  std::map<CopyNumber, std::map<std::uint32_t, RecoveredRow>> rows;
+  StateRecord state;
+  log_.Recover([&](const LogRecordView& record, const RecordLocation& location) {
+    if (record.type == LogRecordType::kState) {
+      state = Decode<StateRecord>(record.fields);
+      state_location_ = location;
+    } else if (record.type == LogRecordType::kSeal) {
+      const auto seal = Decode<SealRecord>(record.fields);
+      copies_[seal.copy] = {.seal = seal, .seal_location = location};
+      next_copy_ = std::max(next_copy_, seal.copy + 1);
+    } else {
+      const auto [number, row] = Decode<RowRecord>(record.fields);
+      next_copy_ = std::max(next_copy_, number + 1);
+      if (DecodeStoredRow(row, row_bytes_, row_buffer_)) {
+        rows[number][row.token_index] = {location, row.hash};
+      }
+    }
+  });
+  next_copy_ = std::max(next_copy_, state.next_copy);
+  for (Receipt& receipt : state.receipts) receipts_[receipt.rank] = std::move(receipt.steps);
+  if (state_location_) {
+    checkpoint_ = state.checkpoint;
+    log_.RetainRecord(kStateOwner, *state_location_);
+  }
+
+  for (auto entry = copies_.begin(); entry != copies_.end();) {
+    auto& [number, copy] = *entry;
+    for (const auto& [token_index, row] : rows[number]) {
+      copy.rows.push_back(row.location);
+      copy.digest += row.hash;
+    }
+    const bool is_listed = state.live_copies.Contains(number);
+    const SealRecord& seal = copy.seal.value();
+    if (number == kStateOwner || (number < state.next_copy && !is_listed) ||
+        !HasRowsOf(number, seal.seal)) {
+      corrupt_copy_count_ += is_listed && seal.step ? 1 : 0;
+      entry = copies_.erase(entry);
+      continue;
+    }
+    std::ranges::sort(copy.rows, {}, [](const RecordLocation& location) {
+      return std::pair(location.segment, location.offset);
+    });
+    for (const RecordLocation& location : copy.rows) log_.RetainRecord(number, location);
+    log_.RetainRecord(number, copy.seal_location.value());
+    live_copies_.Insert(number);
+    ++entry;
+  }
+}
+
+CopyStore::Copy& CopyStore::GetCopy(CopyNumber number) {
+  const auto [recent_number, copy] = recent_copies_[number % recent_copies_.size()];
+  return recent_number == number ? *copy : copies_.at(number);
+}
+
+std::vector<SealRecord> CopyStore::ListSealedCopies() const {
+  std::vector<SealRecord> seals;
+  for (const auto& [number, copy] : copies_) {
+    if (copy.seal) seals.push_back(*copy.seal);
+  }
+  return seals;
+}
+
+std::uint64_t CopyStore::GetRequiredBytes(std::uint32_t row_count) const {
+  return row_count * (kRowRecordHeadBytes + row_bytes_) + kSealRecordBytes;
+}
+
+std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count, AllocationWait wait) {
+  if (!log_.ReserveSpace(GetRequiredBytes(row_count), wait)) return std::nullopt;
+  has_begun_copy_ = true;
+  const CopyNumber number = BeginUnreservedCopy();
+  Copy& copy = GetCopy(number);
+  copy.reserved_bytes = GetRequiredBytes(row_count);
+  copy.wait = wait;
+  copy.rows.reserve(row_count);
+  return number;
+}
+
+CopyNumber CopyStore::BeginUnreservedCopy() {
+  recent_copies_[next_copy_ % recent_copies_.size()] = {next_copy_, &copies_[next_copy_]};
+  live_copies_.Insert(next_copy_);
+  return next_copy_++;
+}
+
+bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
+  Require<CorruptData>(row.bytes.size() <= row_bytes_, "a stored row has {} bytes, above {}",
+                       row.bytes.size(), row_bytes_);
+  Copy& copy = GetCopy(number);
+  const std::uint64_t used_bytes = std::min(copy.reserved_bytes, kRowRecordHeadBytes + row_bytes_);
+  copy.reserved_bytes -= used_bytes;
+  log_.ReturnSpace(used_bytes);
+  EncodeRecord(RowRecord{number, row}, record_);
+  const std::optional<RecordLocation> location = log_.AppendRecord(number, record_, copy.wait);
+  if (!location) return false;
+  copy.rows.push_back(*location);
+  copy.digest += row.hash;
+  return true;
+}
+
+bool CopyStore::SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step) {
+  HULMESH_CHECK(HasRowsOf(number, seal), "copy={} does not match its seal", number);
+  Copy& copy = GetCopy(number);
+  log_.ReturnSpace(std::exchange(copy.reserved_bytes, 0));
+  copy.seal = {number, seal, step};
+  copy.seal_ticket = log_.GetNextSync();
+  return WriteSeal(copy, copy.wait);
+}
+
+void CopyStore::CommitCopy(CopyNumber number, StepId step) {
+  Copy& copy = copies_.at(number);
+  copy.seal.value().step = step;
+  if (!WriteSeal(copy)) unwritten_commits_.insert(number);
+  is_state_changed_ = true;
+}
+
+void CopyStore::DropCopy(CopyNumber number) {
+  const auto entry = copies_.extract(number);
+  if (auto& recent = recent_copies_[number % recent_copies_.size()]; recent.first == number)
+    recent = {};
+  const Copy& copy = entry.mapped();
+  log_.ReturnSpace(copy.reserved_bytes);
+  for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(location);
+  if (copy.seal_location) log_.ReleaseRecord(*copy.seal_location);
+  live_copies_.Erase(number);
+  unwritten_commits_.erase(number);
+  corrupt_copies_.erase(number);
+  is_state_changed_ = true;
+}
+
+bool CopyStore::HasRowsOf(CopyNumber number, const Seal& seal) const {
+  const Copy& copy = copies_.at(number);
+  return copy.rows.size() == seal.row_count && copy.digest == seal.summary.digest;
+}
+
+const Seal* CopyStore::FindSeal(CopyNumber number) const {
+  const std::optional<SealRecord>& record = copies_.at(number).seal;
+  return record ? &record->seal : nullptr;
+}
+
+void CopyStore::StartRead(CopyNumber number, std::size_t first_index, std::size_t budget_bytes,
+                          RowsHandler handle_rows) {
+  std::span<const RecordLocation> locations = copies_.at(number).rows;
+  locations = locations.subspan(std::min(first_index, locations.size()));
+  std::size_t count = 0;
+  for (std::size_t size = 0; count < locations.size() && size < budget_bytes; ++count) {
+    size += locations[count].size;
+  }
+  log_.StartRead(locations.first(count), [this, count, handle_rows = std::move(handle_rows)](
+                                             std::span<const LogRecordView> records) {
+    std::vector<StoredRow> rows;
+    for (const LogRecordView& record : records) {
+      if (record.type != LogRecordType::kRow) break;
+      const StoredRow row = Decode<RowRecord>(record.fields).row;
+      if (DecodeStoredRow(row, row_bytes_, row_buffer_)) rows.push_back(row);
+    }
+    handle_rows(rows.size() == count ? std::optional<std::span<const StoredRow>>(rows)
+                                     : std::nullopt);
+  });
+}
+
+std::set<CopyNumber> CopyStore::TakeCorruptCopies() { return std::exchange(corrupt_copies_, {}); }
+
+const RangeSet& CopyStore::GetReceivedSteps(MachineId rank) const {
+  static const RangeSet kNoSteps;
+  const auto found = receipts_.find(rank);
+  return found == receipts_.end() ? kNoSteps : found->second;
+}
+
+// Late receipts merge ranges, so a set that has been full can be smaller now.
+bool CopyStore::MayHaveForgottenReceipt(MachineId rank, StepId step) const {
+  const std::vector<RangeSet::Range>& ranges = GetReceivedSteps(rank).GetRanges();
+  return ranges.size() >= kMaxReceiptRangeCount / 2 && step < ranges.front().begin;
+}
+
+bool CopyStore::AddReceipt(const Receipt& receipt) {
+  if (receipt.steps.IsEmpty()) return false;
+  RangeSet& steps = receipts_[receipt.rank];
+  steps.LimitRangeCount(kMaxReceiptRangeCount);
+  const bool has_changed = steps.Merge(receipt.steps);
+  is_state_changed_ |= has_changed;
+  return has_changed;
+}
+
+void CopyStore::SetCheckpoint(const Checkpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  is_state_changed_ = true;
+}
+
+bool CopyStore::WriteState(AllocationWait wait) {
+  StateRecord state{checkpoint_.value_or(Checkpoint()), next_copy_, live_copies_};
+  for (const auto& [rank, steps] : receipts_) state.receipts.push_back({rank, steps});
+  EncodeRecord(state, record_);
+  if (!ReplaceRecord(kStateOwner, state_location_, wait)) return false;
+  is_state_changed_ = HasUnwrittenCommits();
+  metadata_change_time_ = kNever;
+  log_.RequestSync();
+  return true;
+}
+
+void CopyStore::Poll(Time now) {
+  if (!log_.IsOpen()) return;
+  log_.CompleteReads();
+  if (now >= log_.GetMaintenanceTime()) {
+    const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
+    if (sparse && !is_moving_rows_ && !CompactSegment(*sparse)) log_.PostponeCompaction();
+  }
+  MeasureStepGap(now);
+  FlushMetadata(now);
+}
+
+void CopyStore::MeasureStepGap(Time now) {
+  if (std::exchange(has_begun_copy_, false) && gap_begin_time_ != kNever) {
+    const Duration gap = now - std::exchange(gap_begin_time_, kNever);
+    step_gap_ = gap < kMaxStepGap ? std::max(gap, step_gap_ * 7 / 8) : Duration();
+  }
+  if (gap_begin_time_ == kNever && !log_.HasReservations()) gap_begin_time_ = now;
+}
+
+Time CopyStore::GetNextDeadline() const {
+  if (!log_.IsOpen()) return kNever;
+  if (log_.IsAboutToSync() || log_.HasCompleteRead()) return {};
+  if (metadata_change_time_ == kNever)
+    return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
+  return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());
+}
+
+Time CopyStore::GetMetadataDeadline() const {
+  return metadata_change_time_ + (log_.HasReservations()
+                                      ? kBusyMetadataDelay
+                                      : std::max(metadata_delay_, step_gap_ * 3 / 2));
+}
+
+// The state's size depends on what is retained, so it is written by time and not by step.
+void CopyStore::FlushMetadata(Time now) {
+  if (!is_state_changed_) return;
+  if (metadata_change_time_ == kNever) {
+    metadata_change_time_ = now;
+    metadata_delay_ =
+        std::clamp(now < state_write_time_ + kMaxStepGap ? 2 * metadata_delay_ : Duration(),
+                   kMetadataDelay, max_metadata_delay_);
+  }
+  const bool shares_sync = log_.IsAboutToSync() && now >= state_write_time_ + kMetadataDelay / 2;
+  if (!shares_sync && now < GetMetadataDeadline()) return;
+  std::erase_if(unwritten_commits_,
+                [&](CopyNumber number) { return WriteSeal(copies_.at(number)); });
+  state_write_time_ = now;
+  WriteState(AllocationWait::kNone);
+  if (!is_state_changed_) return;
+  const bool is_disk_full = !log_.IsAllocating() || log_.HasLastAllocationFailed();
+  metadata_change_time_ = is_disk_full ? now + kBusyMetadataDelay : kNever;
+}
+
+bool CopyStore::ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location,
+                              AllocationWait wait) {
+  const std::optional<RecordLocation> new_location = log_.AppendRecord(owner, record_, wait);
+  if (!new_location) return false;
+  if (location) log_.ReleaseRecord(*location);
+  location = new_location;
+  return true;
+}
+
+bool CopyStore::WriteSeal(Copy& copy, AllocationWait wait) {
+  const SealRecord& seal = copy.seal.value();
+  EncodeRecord(seal, record_);
+  return ReplaceRecord(seal.copy, copy.seal_location, wait);
+}
+
+bool CopyStore::CompactSegment(const ResultLog::SparseSegment& sparse) {
+  const auto is_in_segment = [&](const std::optional<RecordLocation>& location) {
+    return location && location->segment == sparse.segment;
+  };
+  if (is_in_segment(state_location_) && !WriteState(AllocationWait::kNone)) return false;
+  std::vector<RowId> rows;
+  std::vector<RecordLocation> locations;
+  std::size_t size = 0;
+  for (const CopyNumber number : sparse.owners) {
+    const auto found = copies_.find(number);
+    if (found == copies_.end()) continue;
+    Copy& copy = found->second;
+    if (is_in_segment(copy.seal_location) && !WriteSeal(copy)) return false;
+    for (std::size_t index = 0; index < copy.rows.size() && size < kCompactionBatchBytes; ++index) {
+      if (!is_in_segment(copy.rows[index])) continue;
+      rows.push_back({number, index});
+      size += locations.emplace_back(copy.rows[index]).size;
+    }
+  }
+  is_moving_rows_ = true;
+  log_.StartRead(locations, std::bind_front(&CopyStore::MoveRows, this, std::move(rows)));
+  return true;
+}
+
+void CopyStore::MoveRows(std::span<const RowId> rows, std::span<const LogRecordView> records) {
+  is_moving_rows_ = false;
+  for (std::size_t index = 0; index < rows.size() && index <= records.size(); ++index) {
+    const auto [number, row_index] = rows[index];
+    const auto found = copies_.find(number);
+    if (found == copies_.end()) continue;
+    // A record's checksum does not cover its row.
+    if (index == records.size() ||
+        !DecodeStoredRow(Decode<RowRecord>(records[index].fields).row, row_bytes_, row_buffer_)) {
+      corrupt_copies_.insert(number);
+      continue;
+    }
+    EncodeRecord(Decode<RowRecord>(records[index].fields), record_);
+    const std::optional<RecordLocation> location =
+        log_.AppendRecord(number, record_, AllocationWait::kNone);
+    if (!location) return log_.PostponeCompaction();
+    log_.ReleaseRecord(std::exchange(found->second.rows[row_index], *location));
+  }
+}
+
+std::vector<SealRecord> ListStoredCopies(Disk& disk, std::size_t row_bytes) {
+  return CopyStore(disk, row_bytes, 0).ListSealedCopies();
+}
+
+}  // namespace hulmesh
