@@ -18,6 +18,7 @@ import numpy as np
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, contains_tensor, convert_batch
 from hulmesh._devices import Device, copy_to_host, resolve_device
+from hulmesh._iterations import INDEX_LIMIT, Iteration
 from hulmesh._torch_support import is_recording_gradients, is_tracing, needs_gradient, run_eagerly
 from hulmesh.errors import (
     Error,
@@ -113,6 +114,7 @@ class Client:
         self.ranks = native.get_ranks()
         self.settings = native.get_settings()
         self._native = native
+        self._world = set(self.ranks)
         self._state_dir = state_dir
         self._worker = worker
         self._timeout = timeout
@@ -295,6 +297,24 @@ class Client:
             self._record_interrupt(error)
             raise
 
+    def run_iteration(
+        self, index: int, *, allow_lost_ranks: bool = False, timeout: float | None = None
+    ) -> contextlib.AbstractContextManager[None]:
+        """Returns a context manager whose block commits on all ranks of the job, or on none.
+
+        Entering waits until all ranks have passed the same `index`, which must not decrease. A rank
+        that is behind raises IterationFailed. Leaving waits until all steps are acknowledged and
+        all blocks have ended without an exception. Otherwise each rank raises: IterationFailed in
+        place of a step's error, and any other exception unchanged. OutcomeUnknown means that the
+        commit's outcome is unknown. `timeout` applies to each of the two steps.
+
+        A lost rank fails the iteration. With `allow_lost_ranks` on all ranks, the others commit.
+        """
+        seconds = convert_seconds(self._timeout if timeout is None else timeout)
+        index = _convert_integer(index, "index", 0, INDEX_LIMIT)
+        _validate_flag(allow_lost_ranks, "allow_lost_ranks")
+        return Iteration(self, index, allow_lost_ranks, seconds)
+
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
         """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
         message, seconds, checked_label = "", None, 0
@@ -386,6 +406,14 @@ class Client:
             for row in (placement if has_rows else np.atleast_2d(np.asarray(placement)).tolist())
         ]
         self._native.apply_placement(rows, _convert_timeout(timeout))
+
+    def _take_empty_step(self, label: int, timeout: float | None) -> list[int]:
+        self._clear_barrier_request()
+        return self._native.exchange([], (0, timeout, False, None, label)).lost_ranks
+
+    def _discard_backward_step(self) -> None:
+        if route := self._backward_route and self._backward_route():
+            route._discard_step()
 
     def _release_resources(self) -> None:
         _open_clients.discard(self)
@@ -682,6 +710,7 @@ def connect(
     deadline = time.monotonic() + timeout
     native = _native.connect(os.fsencode(state_dir), options)
     client = Client(native, os.path.abspath(state_dir), worker, timeout)
+    client._world.update(options.world)
     client._orders_updates = not set(options.world) <= set(options.ranks)
     try:
         native.wait_for_first_loads(max(deadline - time.monotonic(), 0))

@@ -70,6 +70,18 @@ class OutcomeUnknown(Error):
         self.ticket = StepTicket(*ticket)
 
 
+class IterationFailed(Error):
+    """This client has not committed the iteration. `__cause__` is the error of its step.
+
+    `next_index` is the lowest index that the job can still run: that of the failed iteration, or a
+    higher one that another rank has begun.
+    """
+
+    def __init__(self, message: str, next_index: int) -> None:
+        super().__init__(message, next_index)
+        self.next_index = next_index
+
+
 class TokensRefused(Error):
     """Some tokens needed an unavailable expert. `result` has the others."""
 

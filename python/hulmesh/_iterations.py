@@ -1,0 +1,120 @@
+"""A scope of steps that has an explicit index, and commits on all ranks or on none."""
+
+import contextlib
+import time
+from typing import Any
+
+from hulmesh.errors import (
+    Error,
+    FailureReason,
+    IterationFailed,
+    OutcomeUnknown,
+    RankLost,
+    StepFailed,
+    TokensRefused,
+)
+
+INDEX_LIMIT = 2**60
+# An entry step subtracts its index, so the `minimum_label` of a mismatch shows the highest index.
+_ENTRY_LABEL = 2**63 + INDEX_LIMIT
+_COMMIT_LABEL = 2**63
+
+_STEP_ERRORS = (StepFailed, OutcomeUnknown, RankLost, TokensRefused)
+# An entry step fails with these if another rank has not yet left an earlier attempt.
+_RETRIED_REASONS = (
+    FailureReason.REJECTED,
+    FailureReason.MISMATCH,
+    FailureReason.TIMEOUT,
+    FailureReason.JOIN,
+)
+
+
+class Iteration:
+    """The context manager of `Client.run_iteration`.
+
+    Entry and commit steps have labels that no other call has, so each pairs only with its
+    counterpart. The client keeps no state, so a scope that skips `__exit__` affects no later one.
+    """
+
+    def __init__(self, job: Any, index: int, allow_lost_ranks: bool, timeout: float) -> None:
+        self._job = job
+        self._index = self._next_index = index
+        self._allow_lost_ranks = allow_lost_ranks
+        self._timeout = timeout
+
+    def __enter__(self) -> None:
+        try:
+            self._job.synchronize(timeout=self._timeout)
+            self._check_lost_ranks(self._take_entry_step())
+        except _STEP_ERRORS as error:
+            self._discard_errors()
+            raise self._make_error(error) from error
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if error is not None:
+            return self._abort(error)
+        try:
+            self._check_lost_ranks(self._job.synchronize(timeout=self._timeout))
+        except BaseException as step_error:
+            self._abort(step_error)
+            raise
+        try:
+            self._check_lost_ranks(self._take_commit_step())
+        except (StepFailed, RankLost) as commit_error:
+            self._discard_errors()
+            raise self._make_error(commit_error) from commit_error
+
+    def _take_entry_step(self) -> list[int]:
+        """Returns the lost ranks once all others have passed this index."""
+        label = _ENTRY_LABEL - self._index
+        # The failure of an earlier attempt arrives at once, and this step's own timeout later.
+        retry_deadline = time.monotonic() + self._timeout / 2
+        while True:
+            try:
+                return self._job._take_empty_step(label, self._timeout)
+            except StepFailed as failure:
+                is_mismatch = failure.reason == FailureReason.MISMATCH
+                if is_mismatch and _COMMIT_LABEL < failure.minimum_label < label:
+                    self._next_index = _ENTRY_LABEL - failure.minimum_label
+                    raise
+                if failure.reason not in _RETRIED_REASONS or time.monotonic() >= retry_deadline:
+                    raise
+            self._discard_errors()
+
+    def _take_commit_step(self) -> list[int]:
+        """Returns the lost ranks. Raises OutcomeUnknown if a second timeout yields no outcome."""
+        try:
+            return self._job._take_empty_step(_COMMIT_LABEL, self._timeout)
+        except OutcomeUnknown as error:
+            outcome = self._job.get_outcome(error, timeout=self._timeout)
+        if not outcome.is_committed:
+            raise StepFailed(outcome.failure_reason, outcome.step, outcome.reason or 0)
+        if set(self._job.ranks).isdisjoint(outcome.ranks):
+            raise RankLost(f"ranks {self._job.ranks} were lost in step {outcome.step}")
+        return sorted(self._job._world.difference(outcome.ranks))
+
+    def _check_lost_ranks(self, lost_ranks: list[int]) -> None:
+        if lost_ranks and not self._allow_lost_ranks:
+            raise RankLost(f"ranks {lost_ranks} were lost, and allow_lost_ranks=False")
+
+    def _abort(self, error: BaseException) -> None:
+        """Fails the other ranks' next step, so that they do not wait for their timeout."""
+        with contextlib.suppress(Error):  # The client may be closed.
+            self._job._discard_backward_step()
+            if not isinstance(error, StepFailed):
+                reason = f"iteration {self._index} raised {error!r}"
+                self._job.reject_step(reason, timeout=self._timeout)
+        if isinstance(error, Exception):  # An interrupt or an exit must not wait.
+            self._discard_errors()
+        if isinstance(error, _STEP_ERRORS):
+            raise self._make_error(error) from error
+
+    def _discard_errors(self) -> None:
+        """Makes the next call pair with the other ranks' first call after the failure."""
+        with contextlib.suppress(Error):
+            self._job.synchronize(timeout=self._timeout)
+
+    def _make_error(self, cause: Error) -> IterationFailed:
+        is_behind = self._next_index > self._index
+        reason = f"another rank has begun iteration {self._next_index}" if is_behind else cause
+        return IterationFailed(f"iteration {self._index} has failed: {reason}", self._next_index)
