@@ -27,7 +27,10 @@ std::vector<HostLists> ListLayers(const ClusterConfig& config, const PlacementRo
 class LayerPlanner {
  public:
   explicit LayerPlanner(const PlacementState& state)
-      : state_(state), limits_(state.slot_limits), host_groups_{state.serving_hosts} {
+      : state_(state),
+        limits_(state.slot_limits),
+        redundancy_(state.config, state.serving_hosts, state.ListHostGroups(state.basis.drained)),
+        host_groups_{state.serving_hosts} {
     // A machine that does not serve loads nothing now.
     for (int machine = 0; machine < std::ssize(limits_); ++machine) {
       if (!state.serving_hosts.Contains(machine)) limits_[machine] = kUnlimitedSlotCount;
@@ -69,8 +72,7 @@ class LayerPlanner {
   }
 
   [[nodiscard]] HostLists PlanChange(const HostLists& current, const HostLists& target) const {
-    HostLists next = PlanNextChange(current, target, limits_,
-                                    RedundancyRule(state_.config, state_.serving_hosts));
+    HostLists next = PlanNextChange(current, target, limits_, redundancy_);
     KeepLastHosts(current, host_groups_, next);
     return next;
   }
@@ -86,6 +88,7 @@ class LayerPlanner {
 
   const PlacementState& state_;
   std::vector<int> limits_;
+  RedundancyRule redundancy_;
   std::vector<MachineSet> host_groups_;  // The serving hosts, then of each job and model.
   std::vector<std::string> group_names_{"the serving machines"};
 };

@@ -43,10 +43,18 @@ class LayerRepair {
         }
       }
     }
-    for (int count = 1; count <= limits_.redundancy.GetRequiredCount(); ++count) {
-      for (const std::size_t expert : experts) {
-        if (limits_.redundancy.CountDomains(hosts_[expert]) < count)
-          AddReplica(expert, FindMachinesInNewDomains(expert), hosts_[expert].empty());
+    for (const std::size_t expert : experts) {
+      if (hosts_[expert].empty())
+        AddReplica(expert, MachineSet(graph_.GetMembers()), /*is_first_host=*/true);
+    }
+    const RedundancyRule& rule = limits_.redundancy;
+    for (int count = 2; count <= rule.GetRequiredCount(); ++count) {
+      for (const auto& [machines, required_count] : rule.GetRequirements()) {
+        for (const std::size_t expert : experts) {
+          const int domain_count = rule.CountDomains(hosts_[expert], machines);
+          if (domain_count > 0 && domain_count < std::min(count, required_count))
+            AddReplica(expert, FindMachinesInNewDomains(expert, machines), /*is_first_host=*/false);
+        }
       }
     }
     const MachineSet members(graph_.GetMembers());
@@ -66,12 +74,15 @@ class LayerRepair {
            used_slot_counts_[machine];
   }
 
-  [[nodiscard]] MachineSet FindMachinesInNewDomains(std::size_t expert) const {
-    MachineSet machines;
-    for (const MachineId machine : graph_.GetMembers()) {
-      if (limits_.redundancy.CountInDomain(hosts_[expert], machine) == 0) machines.Insert(machine);
+  // Returns the available `machines` in whose domain none of `machines` hosts `expert`.
+  [[nodiscard]] MachineSet FindMachinesInNewDomains(std::size_t expert,
+                                                    const MachineSet& machines) const {
+    MachineSet candidates;
+    for (const MachineId machine : (machines & available_hosts_).ToVector()) {
+      if (limits_.redundancy.CountInDomain(hosts_[expert], machine, machines) == 0)
+        candidates.Insert(machine);
     }
-    return machines;
+    return candidates;
   }
 
   // Gives `expert` a host among `machines`, if there is room. It prefers those in all groups in

@@ -16,6 +16,7 @@ namespace hulmesh {
 // row of the placement. `slot_limits` are as in RepairLimits, or empty; an expert for which they
 // leave no room keeps its hosts. `kept_hosts` are not `members`, but keep their experts. An expert
 // that loses its hosts in one of `groups` gets a new one there, or else keeps them.
+// --min-replicas applies within each group too.
 [[nodiscard]] PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
                                             const ExpertCounts& counts,
                                             const std::vector<int>& slot_limits = {},

@@ -30,40 +30,57 @@ bool TryExchangeReplica(const RedundancyRule& rule, std::size_t expert, MachineI
 
 }  // namespace
 
+RedundancyRule::RedundancyRule(std::vector<HostGroup> groups) : groups_(std::move(groups)) {
+  for (const HostGroup& group : groups_) requirements_.push_back({group.serving_hosts});
+  requirements_.push_back({MachineSet::MakeFull(kMaxMachineCount)});
+}
+
 RedundancyRule::RedundancyRule(const ClusterConfig& config, const MachineSet& usable_machines,
                                std::vector<HostGroup> groups)
-    : domains_(config.GetFailureDomains()),
-      required_count_(
-          std::clamp(CountDomains(usable_machines.ToVector()), 1, config.min_replica_count)),
-      groups_(std::move(groups)) {}
+    : RedundancyRule(std::move(groups)) {
+  domains_ = config.GetFailureDomains();
+  for (Requirement& requirement : requirements_) {
+    requirement.domain_count =
+        std::clamp(CountDomains(usable_machines.ToVector(), requirement.machines), 1,
+                   config.min_replica_count);
+  }
+}
 
-int RedundancyRule::CountDomains(std::span<const MachineId> hosts) const {
-  if (domains_.empty()) return static_cast<int>(hosts.size());
+int RedundancyRule::CountDomains(std::span<const MachineId> hosts,
+                                 const MachineSet& machines) const {
   std::bitset<kMaxMachineCount> domains;
-  for (const MachineId host : hosts) domains.set(domains_[host]);
+  for (const MachineId host : hosts) {
+    if (machines.Contains(host)) domains.set(GetDomain(host));
+  }
   return static_cast<int>(domains.count());
 }
 
-int RedundancyRule::CountInDomain(std::span<const MachineId> hosts, MachineId machine) const {
-  return static_cast<int>(std::ranges::count(hosts, GetDomain(machine),
-                                             [&](MachineId host) { return GetDomain(host); }));
+bool RedundancyRule::IsSatisfiedBy(std::span<const MachineId> hosts) const {
+  return !hosts.empty() && std::ranges::all_of(requirements_, [&](const Requirement& requirement) {
+    const int domain_count = CountDomains(hosts, requirement.machines);
+    return domain_count == 0 || domain_count >= requirement.domain_count;
+  });
+}
+
+int RedundancyRule::CountInDomain(std::span<const MachineId> hosts, MachineId machine,
+                                  const MachineSet& machines) const {
+  return static_cast<int>(std::ranges::count_if(hosts, [&](MachineId host) {
+    return GetDomain(host) == GetDomain(machine) && machines.Contains(host);
+  }));
 }
 
 bool RedundancyRule::PermitsChange(std::span<const MachineId> hosts, MachineId removed,
                                    MachineId added) const {
-  for (const HostGroup& group : groups_) {
-    const auto is_serving = [&](MachineId host) {
-      return host != kNoMachine && group.serving_hosts.Contains(host);
-    };
-    if (is_serving(removed) && !is_serving(added) && std::ranges::count_if(hosts, is_serving) == 1)
-      return false;
-  }
-  if (required_count_ == 1) return added != kNoMachine || hosts.size() > 1;
-  if (added != kNoMachine &&
-      (GetDomain(added) == GetDomain(removed) || CountInDomain(hosts, added) == 0)) {
-    return true;
-  }
-  return CountInDomain(hosts, removed) > 1 || CountDomains(hosts) > required_count_;
+  return std::ranges::all_of(requirements_, [&](const Requirement& requirement) {
+    const MachineSet& machines = requirement.machines;
+    if (!machines.Contains(removed)) return true;
+    if (added != kNoMachine && machines.Contains(added) &&
+        (GetDomain(added) == GetDomain(removed) || CountInDomain(hosts, added, machines) == 0)) {
+      return true;
+    }
+    return CountInDomain(hosts, removed, machines) > 1 ||
+           CountDomains(hosts, machines) > requirement.domain_count;
+  });
 }
 
 void SpreadOverDomains(const RedundancyRule& rule, std::span<const MachineId> machines,

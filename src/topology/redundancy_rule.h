@@ -8,28 +8,44 @@
 
 namespace hulmesh {
 
-// The number of failure domains in which each expert needs a replica. A domain is a rack, or else a
-// host. In a cluster on one host, each machine is a domain. An expert also keeps its last serving
-// host in each HostGroup.
+// The number of failure domains in which each expert needs a replica: among all machines, and among
+// the serving hosts of each HostGroup in which it has one. A domain is a rack, or else a host. In a
+// cluster on one host, each machine is a domain.
 class RedundancyRule {
  public:
-  // Requires one replica.
-  RedundancyRule() = default;
-  explicit RedundancyRule(std::vector<HostGroup> groups) : groups_(std::move(groups)) {}
+  // An expert with a host among `machines` needs hosts in `domain_count` of their domains.
+  struct Requirement {
+    MachineSet machines;
+    int domain_count = 1;
+  };
+
+  // Requires one replica, and one in each of `groups`.
+  RedundancyRule() : RedundancyRule(std::vector<HostGroup>()) {}
+  explicit RedundancyRule(std::vector<HostGroup> groups);
   // Requires `config.min_replica_count` domains, or all of `usable_machines` if they have fewer.
   RedundancyRule(const ClusterConfig& config, const MachineSet& usable_machines,
                  std::vector<HostGroup> groups = {});
 
   [[nodiscard]] const std::vector<HostGroup>& GetGroups() const { return groups_; }
-  [[nodiscard]] int GetRequiredCount() const { return required_count_; }
-  [[nodiscard]] int CountDomains(std::span<const MachineId> hosts) const;
-  [[nodiscard]] bool IsSatisfiedBy(std::span<const MachineId> hosts) const {
-    return CountDomains(hosts) >= required_count_;
+  // Returns the requirement of each group, and last that of all machines.
+  [[nodiscard]] const std::vector<Requirement>& GetRequirements() const { return requirements_; }
+  [[nodiscard]] int GetRequiredCount() const { return requirements_.back().domain_count; }
+  [[nodiscard]] int CountDomains(std::span<const MachineId> hosts) const {
+    return CountDomains(hosts, requirements_.back().machines);
   }
+  // Counts only the `hosts` among `machines`.
+  [[nodiscard]] int CountDomains(std::span<const MachineId> hosts,
+                                 const MachineSet& machines) const;
+  [[nodiscard]] bool IsSatisfiedBy(std::span<const MachineId> hosts) const;
   // Returns the number of `hosts` in the domain of `machine`.
-  [[nodiscard]] int CountInDomain(std::span<const MachineId> hosts, MachineId machine) const;
-  // Returns whether `hosts` satisfy the rule, or lose no domain, when `removed`, which is one of
-  // them, is replaced by `added`, which may be kNoMachine. They must lose no group either.
+  [[nodiscard]] int CountInDomain(std::span<const MachineId> hosts, MachineId machine) const {
+    return CountInDomain(hosts, machine, requirements_.back().machines);
+  }
+  // Counts only the `hosts` among `machines`.
+  [[nodiscard]] int CountInDomain(std::span<const MachineId> hosts, MachineId machine,
+                                  const MachineSet& machines) const;
+  // Returns whether `hosts` satisfy each requirement, or lose no domain of it, when `removed`,
+  // which is one of them, is replaced by `added`, which may be kNoMachine.
   [[nodiscard]] bool PermitsChange(std::span<const MachineId> hosts, MachineId removed,
                                    MachineId added = kNoMachine) const;
 
@@ -39,8 +55,8 @@ class RedundancyRule {
   }
 
   std::vector<std::uint16_t> domains_;
-  int required_count_ = 1;
   std::vector<HostGroup> groups_;
+  std::vector<Requirement> requirements_;
 };
 
 // Exchanges replicas so that each expert has as many domains as the machines' replica counts allow.

@@ -46,6 +46,25 @@ TEST(RedundancyRuleTest, CountsRacksBeforeHostsAndOnlyUsableDomains) {
   EXPECT_EQ(RedundancyRule(config, kMachines).CountDomains(std::vector<MachineId>{0, 16}), 1);
 }
 
+TEST(RedundancyRuleTest, CountsTheDomainsOfEachGroupSeparately) {
+  const MachineSet first(std::vector<MachineId>{0, 1, 16, 32});
+  const MachineSet second(std::vector<MachineId>{2, 17});
+  const MachineSet single_host(std::vector<MachineId>{3, 4});
+  const RedundancyRule rule(MakeConfig({16, 16, 16}, 2), kMachines,
+                            {{first, first}, {second, second}, {single_host, single_host}});
+  EXPECT_TRUE(rule.IsSatisfiedBy(std::vector<MachineId>{0, 16}));
+  EXPECT_FALSE(rule.IsSatisfiedBy(std::vector<MachineId>{0, 17}));
+  EXPECT_FALSE(rule.IsSatisfiedBy(std::vector<MachineId>{0, 1, 2, 17}));
+  const std::vector<MachineId> hosts = {0, 2, 3, 16, 17};
+  EXPECT_TRUE(rule.IsSatisfiedBy(hosts));
+  EXPECT_FALSE(rule.PermitsChange(hosts, 16));
+  EXPECT_FALSE(rule.PermitsChange(hosts, 16, 1));
+  EXPECT_FALSE(rule.PermitsChange(hosts, 17, 32));
+  EXPECT_TRUE(rule.PermitsChange(hosts, 16, 32));
+  EXPECT_FALSE(rule.PermitsChange(hosts, 3));
+  EXPECT_TRUE(rule.PermitsChange(hosts, 3, 4));
+}
+
 TEST(SpreadOverDomainsTest, SeparatesReplicasOnEqualHostsWithoutChangingMachineLoads) {
   const ClusterConfig config = MakeConfig({16, 16, 16}, 1);
   const HostLists hosts = SpreadDefaultPlacement(config, 2);

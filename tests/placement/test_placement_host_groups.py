@@ -452,7 +452,6 @@ def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(
         hosts.assert_refused("b", "lose their last host", "down", "--if-safe")
 
 
-@pytest.mark.xfail(strict=False, reason="PL42: --min-replicas counts all models together")
 def test_repair_restores_min_replicas_for_each_model(run_hulmesh):
     placement = [0, 1, 1, 2, 2, 3, 3, 0] * 2
     with start_two_models(placement=placement, min_replicas=2) as (cluster, _, _):
@@ -460,3 +459,39 @@ def test_repair_restores_min_replicas_for_each_model(run_hulmesh):
         run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
         kill_machine(cluster, 2, remaining_count=6)
         assert cluster.get_status()["unhosted_experts"] == []
+
+
+def count_least_replicas(client, machines):
+    hosted = [expert for machine in machines for expert in list_hosted_experts(client, machine)]
+    return min(hosted.count(expert) for expert in range(4))
+
+
+def test_drain_restores_min_replicas_for_each_model(run_hulmesh):
+    placement = [0, 1, 1, 2, 2, 3, 3, 0] * 2
+    with start_two_models(placement=placement, min_replicas=2) as (cluster, first, second):
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines=3")
+        assert count_least_replicas(first, range(3)) == 2
+        assert count_least_replicas(first, range(4, 8)) == 2
+        check_exchange(first)
+        check_exchange(second)
+
+
+def test_rebalancer_keeps_and_restores_min_replicas_for_each_model():
+    flags = {"placement": [0, 1, 1, 2, 2, 3, 3, 0] * 2, "min_replicas": 2, "rebalance_slots": 17}
+    with start_two_models(**flags) as (cluster, first, second):
+
+        def serve_hot_expert(machines):
+            """Returns the least replica count of an expert on `machines`."""
+            batches = make_batches(second, 2000)
+            for _, topk_idx, _ in batches.values():
+                topk_idx[10:] = 1
+            assert_results_equal(second.exchange(batches), batches, expert_fn=run_scaling_expert)
+            assert count_least_replicas(second, range(4, 8)) >= 2
+            return count_least_replicas(second, machines)
+
+        for _ in range(20):
+            assert serve_hot_expert(range(4)) >= 2
+        kill_machine(cluster, 3)
+        wait_until(lambda: serve_hot_expert(range(3)) >= 2)
+        kill_machine(cluster, 2, remaining_count=6)
+        check_exchange(first)

@@ -308,9 +308,9 @@ void Rebalancer::StopFullSearch() {
 
 // The experts of a drained machine are left to `hulmesh drain`.
 std::vector<int> Rebalancer::ListDeficientLayers() const {
-  const RedundancyRule rule = MakeConstraints().redundancy;
   const Placement& placement = *state_.registry.placements.GetCurrent().placement;
   const std::vector<HostGroup> groups = ListHostGroups();
+  const RedundancyRule rule(state_.config, GetServingHosts() - state_.record.drained, groups);
   const auto lacks_group = [&](const std::vector<MachineId>& hosts) {
     return std::ranges::any_of(
         groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
