@@ -239,6 +239,15 @@ class Client {
   bool Serve(std::optional<Timeout> duration = {});
   // Makes all current and later calls of Serve return.
   void StopServing();
+  // Changes ClientOptions::model_id, and the weights with it, while the worker stays attached.
+  // Discards the thread's open handles, waits for the earlier steps, and calls `update_weights`
+  // while no function of the worker runs. It must update all loaded experts and what later loads
+  // read; if it throws, the worker refuses its tokens until another call succeeds. The client's job
+  // continues with the new id, without a failed step if all of its ranks change at the same point
+  // of their calls. At the timeout, throws Unavailable if nothing has changed, and OutcomeUnknown
+  // if the cluster is yet to record the change.
+  void SetModelId(const std::string& model_id, const std::function<void()>& update_weights = {},
+                  std::optional<Timeout> timeout = {});
 
   // Discards the open handles, waits for the other steps, each until its timeout, and disconnects.
   // Then throws a failure of a step, or RankLost, if no call has reported it. When it returns or

@@ -337,6 +337,28 @@ class Client:
         """Makes all current and later calls of `serve` return."""
         self._native.stop_serving()
 
+    def set_model_id(
+        self,
+        model_id: str,
+        update_fn: Callable[[], object] | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> None:
+        """Changes `model_id`, and the weights with it, while the worker stays attached.
+
+        Discards this thread's open handles, waits for the earlier steps, and calls `update_fn()`
+        while no function of the worker runs. It must update all loaded experts and what later loads
+        read; if it raises, the worker refuses its tokens until another call succeeds. The client's
+        job continues with the new id, without a failed step if all of its ranks change at the same
+        point of their calls. At the timeout, raises Unavailable if nothing has changed, and
+        OutcomeUnknown if the cluster is yet to record the change.
+        """
+        if not isinstance(model_id, str):
+            raise InvalidArgument(f"model_id={model_id!r} is not a string")
+        if update_fn is not None and not callable(update_fn):
+            raise InvalidArgument(f"update_fn={update_fn!r} is not callable")
+        self._native.set_model_id(model_id, update_fn, _convert_timeout(timeout))
+
     def get_outcome(
         self, ticket: StepTicket | OutcomeUnknown | PendingStep, *, timeout: float | None = None
     ) -> StepOutcome:

@@ -1,5 +1,7 @@
 // The module, and the calls of a client that take no step.
 
+#include <pybind11/functional.h>
+
 #include <tuple>
 
 #include "bindings.h"
@@ -25,6 +27,12 @@ void BindRequests(ClientClass& client_class) {
           [](Client& client, Seconds duration) { return client.Serve(ConvertTimeout(duration)); },
           ReleaseGil())
       .def("stop_serving", &Client::StopServing, ReleaseGil())
+      .def("set_model_id",
+           [](Client& client, const std::string& model_id,
+              const std::function<void()>& update_weights, Seconds timeout) {
+             CallWithoutGil(
+                 [&] { client.SetModelId(model_id, update_weights, ConvertTimeout(timeout)); });
+           })
       .def("get_outcome",
            [](Client& client, const TicketTuple& ticket, Seconds timeout) {
              const auto [job, index, client_id] = ticket;

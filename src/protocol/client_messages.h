@@ -101,8 +101,9 @@ struct Welcome {
 
 // Asks the root, through any welcomed connection, to make `connected_ranks` part of the group's job
 // and the workers of their machines. A client sends it when it connects, and again for ranks that
-// have reconnected or are lost. One is outstanding at a time, and is repeated unchanged on another
-// connection if needed. Until the AttachReply, the client sends no call from `next_index` on.
+// have reconnected or are lost, and for all ranks when it changes its model id. One is outstanding
+// at a time, and is repeated unchanged on another connection if needed. Until the AttachReply, the
+// client sends no call from `next_index` on.
 struct Attach {
   static constexpr auto kType = ClientMessageType::kAttach;
   std::uint32_t attach_number = 0;  // Counts the client's requests from 1.
@@ -341,7 +342,9 @@ struct ExpertRequest {
   std::uint32_t token_index = 0;
   std::vector<SlotAssignment> slots;
   ByteView row;
-  HULMESH_FIELDS(request_id, call, layer, is_two_call, dtype, source, token_index, slots, row)
+  std::uint64_t model_hash = 0;  // Of the step. The worker may have changed its model since.
+  HULMESH_FIELDS(request_id, call, model_hash, layer, is_two_call, dtype, source, token_index,
+                 slots, row)
 };
 
 // The worker runs the one-call requests so far. A LoadExperts has that effect too.
@@ -374,7 +377,9 @@ struct ExpertReply {
   // in a two-call step one for all. Empty if `failed_slots` is nonzero.
   ByteView terms;
   std::uint32_t row_nanoseconds = 0;  // In the expert function, per row of the request's batch.
-  HULMESH_FIELDS(request_id, failed_slots, row_nanoseconds, terms)
+  // The slots have failed only because the worker changes its model id, which the log will record.
+  bool is_model_changing = false;
+  HULMESH_FIELDS(request_id, failed_slots, is_model_changing, row_nanoseconds, terms)
 };
 
 // The wire format of ReplicaStatus, for the entries of LoadExperts::experts.

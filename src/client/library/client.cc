@@ -270,6 +270,11 @@ bool Client::Serve(std::optional<Timeout> duration) {
       [&](TimePoint deadline) { return core_->GetWorkerCalls().WaitForFailure(deadline); });
 }
 
+void Client::SetModelId(const std::string& model_id, const std::function<void()>& update_weights,
+                        std::optional<Timeout> timeout) {
+  core_->SetModelId(model_id, update_weights, timeout);
+}
+
 void Client::StopServing() {
   core_->RequireOwnProcess();
   core_->GetWorkerCalls().StopWaiting();

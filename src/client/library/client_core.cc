@@ -3,14 +3,16 @@
 #include <algorithm>
 
 #include "client/library/two_call.h"
+#include "protocol/limits.h"
+#include "protocol/link_records.h"
 
 namespace hulmesh::internal {
 namespace {
 
 constexpr Timeout kInterruptCheckInterval{0.1};
 // Bounds each wait for a node that may be paused: to learn the cluster's id, to be asked for the
-// first experts, for the outcomes of rejected calls, and for the nodes to record that the client
-// left.
+// first experts, for the outcomes of rejected calls, and for the nodes to learn of a new model id
+// and to record that the client left.
 constexpr Timeout kNodeTimeout{1};
 constexpr Timeout kFlushPollInterval{0.001};
 
@@ -41,6 +43,7 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
       check_interrupt_(options.check_interrupt),
       group_(DescribeGroup(state_directory, options)),
       requests_(state_directory),
+      worker_calls_(options.model_id),
       connections_(group_, options.io_thread_count,
                    std::bind_front(&ClientCore::HandleEvents, this)),
       experts_(group_, options, connections_, worker_calls_),
@@ -372,6 +375,65 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   }
   const std::vector<MachineId> ranks = report.lost_ranks.ToVector();
   return {ranks.begin(), ranks.end()};
+}
+
+void ClientCore::SetModelId(const std::string& model_id,
+                            const std::function<void()>& update_weights,
+                            std::optional<Timeout> timeout) {
+  const TimePoint deadline = MakeLimits(timeout).deadline;
+  Require(driver_.has_value(), "a client without ranks has no model_id");
+  Require(!worker_calls_.IsInCall(), "a function of the worker cannot change its model_id");
+  Require(!model_id.empty() && model_id.size() <= kMaxTextBytes,
+          "model_id has {} bytes; expected 1 to {}", model_id.size(), kMaxTextBytes);
+  DiscardEarlierSteps(UINT64_MAX);
+  ChangeModel(model_id, update_weights, deadline);
+  if (!WaitForSession(&ClientSession::IsModelIdRecorded, deadline)) {
+    throw OutcomeUnknown(
+        fmt::format("this client has model_id='{}', which the cluster has not recorded within the "
+                    "timeout; call set_model_id with it again to wait longer",
+                    model_id),
+        {});
+  }
+  WaitForSession(&ClientSession::AreAllRanksConfirmed,
+                 std::min(deadline, MakeDeadline(kNodeTimeout)));
+}
+
+void ClientCore::ChangeModel(const std::string& model_id,
+                             const std::function<void()>& update_weights, TimePoint deadline) {
+  ModelGate& gate = worker_calls_.GetModelGate();
+  GetDriver().Update([](ClientSession& session, Time) { session.BeginModelChange(); });
+  const auto end_change = [&](bool is_changed) {
+    gate.Open();
+    GetDriver().Update([&](ClientSession& session, Time) {
+      session.EndModelChange(is_changed ? model_id : session.GetModelId());
+    });
+  };
+  try {
+    Require<Unavailable>(WaitForSession(&ClientSession::CanChangeModel, deadline),
+                         "model_id is unchanged: a step of this client was open at the timeout");
+    Require<Unavailable>(
+        WaitInterruptibly(deadline, [&](TimePoint end) { return gate.Close(end); }),
+        "model_id is unchanged: a function of the worker was running at the timeout");
+    gate.Update(HashModelId(model_id), update_weights);
+  } catch (...) {
+    end_change(false);
+    throw;
+  }
+  end_change(true);
+}
+
+bool ClientCore::WaitForSession(bool (ClientSession::*flag)() const, TimePoint deadline) {
+  return WaitInterruptibly(deadline, [&](TimePoint end) {
+    const auto is_set = [&](const ClientSession& session) {
+      return (session.*flag)() || session.GetFatalError() || is_closed_;
+    };
+    const bool result = GetDriver().WaitUntil(end, is_set, /*follows_connections=*/true);
+    RequireOpen();
+    const auto error =
+        GetDriver().Inspect([](const ClientSession& session) { return session.GetFatalError(); });
+    if (error) std::rethrow_exception(error);
+    return result;
+  });
 }
 
 std::exception_ptr ClientCore::Close(bool waits_for_steps, bool is_interruptible) {

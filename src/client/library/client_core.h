@@ -43,6 +43,8 @@ class ClientCore {
   // Discards the open handles of this thread that precede the call `end_serial`.
   void DiscardEarlierSteps(std::uint64_t end_serial);
   [[nodiscard]] std::vector<int> Synchronize(std::optional<Timeout> timeout);
+  void SetModelId(const std::string& model_id, const std::function<void()>& update_weights,
+                  std::optional<Timeout> timeout);
   // With `waits_for_steps`, returns the failure that no call has reported, or null.
   std::exception_ptr Close(bool waits_for_steps, bool is_interruptible);
 
@@ -73,6 +75,10 @@ class ClientCore {
   [[nodiscard]] std::vector<StepPointer> ListOpenDispatches(std::uint64_t end_serial,
                                                             bool of_all_threads);
   [[noreturn]] void ThrowRefusals(std::string message, StepResult result);
+  void ChangeModel(const std::string& model_id, const std::function<void()>& update_weights,
+                   TimePoint deadline);
+  // Returns whether `flag` of the session is true by `deadline`. Throws its fatal error.
+  bool WaitForSession(bool (ClientSession::*flag)() const, TimePoint deadline);
   void WaitForAllSteps();
   void LeaveJob();
   // Lets no further function of the worker begin, and waits for the running ones.

@@ -18,6 +18,7 @@
 #include "io/temporary_directory.h"
 #include "io/unix_socket.h"
 #include "protocol/client_messages.h"
+#include "protocol/link_records.h"
 
 namespace hulmesh {
 namespace {
@@ -142,7 +143,8 @@ class ClientTest : public testing::Test {
                                      .call = {kJob, dispatch_index.value_or(0)},
                                      .is_two_call = dispatch_index.has_value(),
                                      .slots = std::move(slots),
-                                     .row = one_row_});
+                                     .row = one_row_,
+                                     .model_hash = HashModelId("")});
     if (!dispatch_index) nodes_[rank]->Send(ExpertBatchEnd{});
   }
   [[nodiscard]] std::array<TokenBatch, 1> MakeBatches(std::span<std::uint16_t> output = {}) const {
@@ -410,12 +412,15 @@ TEST_F(ClientTest, RunsRequestsOfSeveralReadsAsOneBatchAtItsEndOrAtALoad) {
     std::memcpy(batch.output.data(), batch.rows.data(), batch.rows.size());
   }});
   for (const bool is_load : {false, true}) {
-    nodes_[0]->Send(
-        ExpertRequest{.request_id = 5, .slots = {{0, 1, 1}, {1, 0, 2}}, .row = one_row_});
+    nodes_[0]->Send(ExpertRequest{.request_id = 5,
+                                  .slots = {{0, 1, 1}, {1, 0, 2}},
+                                  .row = one_row_,
+                                  .model_hash = HashModelId("")});
     // The refusal shows that the client has read the first request, whose memory is then reused.
     SendRequest(0, 9, {{0, 0, 1}}, /*dispatch_index=*/7);
     EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().request_id, 9U);
-    nodes_[0]->Send(ExpertRequest{.request_id = 6, .slots = {{0, 1, 1}}, .row = two_row_});
+    nodes_[0]->Send(ExpertRequest{
+        .request_id = 6, .slots = {{0, 1, 1}}, .row = two_row_, .model_hash = HashModelId("")});
     is_load ? nodes_[0]->Send(LoadExperts{2, true, {{0, 1}}}) : nodes_[0]->Send(ExpertBatchEnd{});
     EXPECT_THAT(
         nodes_[0]->Receive<ExpertReply>().terms,

@@ -12,6 +12,8 @@ std::size_t GetRowBytes(const GroupDescription& group, const ExpertRequests::Slo
 }  // namespace
 
 void ExpertRequests::Add(const ExpertRequest& request) {
+  if (requests_.empty()) model_hash_ = request.model_hash;
+  if (model_hash_ != request.model_hash) model_hash_.reset();
   requests_.push_back({request.request_id, static_cast<std::uint32_t>(request.slots.size())});
   for (const SlotAssignment& slot : request.slots) {
     slots_.push_back(
@@ -26,6 +28,7 @@ void ExpertRequests::Append(ExpertRequests other) {
     *this = std::move(other);
     return;
   }
+  if (model_hash_ != other.model_hash_) model_hash_.reset();
   requests_.insert(requests_.end(), other.requests_.begin(), other.requests_.end());
   slots_.insert(slots_.end(), other.slots_.begin(), other.slots_.end());
   std::ranges::move(other.storage_, std::back_inserter(storage_));

@@ -34,12 +34,15 @@ class ExpertRequests {
   // Those of all requests, in order.
   [[nodiscard]] std::span<const Slot> GetSlots() const { return slots_; }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
+  // Returns std::nullopt unless all requests have the same one.
+  [[nodiscard]] std::optional<std::uint64_t> GetModelHash() const { return model_hash_; }
   // After GroupRows: the index in GetSlots of each row of the buffer, and the buffer's owner.
   [[nodiscard]] std::span<const std::uint32_t> GetSlotIndexes() const { return slot_indexes_; }
   [[nodiscard]] const std::shared_ptr<void>& GetStorage() const { return storage_.front(); }
 
  private:
   std::vector<Request> requests_;
+  std::optional<std::uint64_t> model_hash_;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> slot_indexes_;
   std::vector<std::shared_ptr<void>> storage_;

@@ -27,6 +27,7 @@ struct ExpertService::Workspace {
   TimePoint start_time;                  // Of running the experts.
   ExpertRequests requests;
   bool has_replied = false;
+  bool is_model_changing = false;
   std::size_t expert_count = 0;  // Of all layers of `requests`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
@@ -253,6 +254,9 @@ Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
       std::max(workspace.outputs.size(), slots.size() * group_.settings.hidden_size));
   workspace.slot_outputs.assign(slots.size(), nullptr);
   workspace.start_time = Clock::now();
+  const ModelGate::ExpertScope scope(calls_.GetModelGate(), workspace.requests.GetModelHash());
+  workspace.is_model_changing = scope.GetAdmission() == ModelGate::Admission::kOtherModel;
+  if (scope.GetAdmission() != ModelGate::Admission::kAdmitted) return {};
   for (std::size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
     const ExpertRequests::Slot& first = slots[indexes[begin]];
     while (end < indexes.size() && slots[indexes[end]].layer == first.layer &&
@@ -352,7 +356,9 @@ void ExpertService::SendTerms(Workspace& workspace) const {
     for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
          requests = requests.subspan(1)) {
       const auto [request_id, slot_count] = requests.front();
-      ExpertReply reply{.request_id = request_id, .row_nanoseconds = row_nanoseconds};
+      ExpertReply reply{.request_id = request_id,
+                        .row_nanoseconds = row_nanoseconds,
+                        .is_model_changing = workspace.is_model_changing};
       for (std::size_t slot = 0; slot < slot_count; ++slot) {
         if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
       }

@@ -91,6 +91,7 @@ void WeightLoader::RunThread() {
 }
 
 std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExperts& request) {
+  const ModelGate::LoadScope scope(calls_.GetModelGate());
   const std::size_t layer_count = group_.settings.layer_count;
   PlacementMap experts = ExpandRows(request.experts, layer_count);
   PlacementMap& held = ranks_[rank_index].held_experts;

@@ -1,6 +1,7 @@
 #include "client/library/worker_calls.h"
 
 #include "base/parallel.h"
+#include "protocol/link_records.h"
 
 namespace hulmesh::internal {
 
@@ -8,6 +9,8 @@ std::size_t SelectConcurrency(const GroupDescription& group, const ClientOptions
   if (options.expert_concurrency > 0) return options.expert_concurrency;
   return std::min<std::size_t>(group.ranks.size(), GetAvailableCpuCount());
 }
+
+WorkerCalls::WorkerCalls(const std::string& model_id) : model_gate_(HashModelId(model_id)) {}
 
 WorkerCalls::RunningCall::RunningCall(WorkerCalls& calls) : calls_(calls) {
   ++calls_.running_count_;

@@ -9,6 +9,7 @@
 
 #include "client/library/deadline.h"
 #include "client/library/group_description.h"
+#include "client/library/model_gate.h"
 
 namespace hulmesh::internal {
 
@@ -19,6 +20,9 @@ namespace hulmesh::internal {
 // Runs the functions of a worker until it is closed, and keeps their first exception. Thread-safe.
 class WorkerCalls {
  public:
+  explicit WorkerCalls(const std::string& model_id);
+
+  [[nodiscard]] ModelGate& GetModelGate() { return model_gate_; }
   // Returns an empty string if `function` has run and returned. Otherwise the result starts with
   // that of `describe`, and is kept if `is_reported`.
   template <typename Function, typename Describe>
@@ -66,6 +70,7 @@ class WorkerCalls {
   std::string RecordFailure(std::string failure, bool is_reported);
 
   static inline thread_local const WorkerCalls* current_ = nullptr;
+  ModelGate model_gate_;
   std::atomic<int> running_count_ = 0;
   std::atomic<bool> is_closed_ = false;
   mutable std::mutex mutex_;

@@ -152,7 +152,7 @@ void ClientSession::SendCalls(Time now) {
   const std::deque<CallPointer>& calls = calls_.GetCalls();
   for (std::size_t position = 0; position < std::min(calls.size(), kMaxOpenCallCount); ++position) {
     const CallPointer& call = calls[position];
-    if (!call->id) return;
+    if (!call->id || call->serial > model_change_serial_.value_or(UINT64_MAX)) return;
     if (call->is_decided_) continue;
     if (!call->is_complete) {
       byte_count += call->description.byte_count;
@@ -714,6 +714,24 @@ ClientSession::SynchronizeResult ClientSession::Synchronize(std::uint64_t last_s
     RecordErrorDelivery(call);
   }
   return {GetFinalError(*call), call->failure_.has_value()};
+}
+
+void ClientSession::BeginModelChange() {
+  Require(!model_change_serial_, "another call is changing the model_id of this client");
+  model_change_serial_ = calls_.GetCalls().empty() ? 0 : calls_.GetCalls().back()->serial;
+  AwaitAcknowledgements();
+}
+
+bool ClientSession::CanChangeModel() const {
+  return calls_.GetCalls().empty() || calls_.GetCalls().front()->serial > model_change_serial_;
+}
+
+void ClientSession::EndModelChange(std::string model_id) {
+  has_input_ = true;
+  model_change_serial_.reset();
+  if (model_id == GetModelId()) return;
+  options_.client.model_id = std::move(model_id);
+  ranks_.DetachAll();
 }
 
 void ClientSession::Leave() {

@@ -96,6 +96,17 @@ class ClientSession {
     return has_peers_ && serial <= errors_.GetResumedSerial();
   }
 
+  // Sends no later call until EndModelChange. Throws InvalidArgument during another change.
+  void BeginModelChange();
+  // True once the calls before BeginModelChange are retired.
+  [[nodiscard]] bool CanChangeModel() const;
+  // Another id than the present one requires CanChangeModel. The later calls run with `model_id`.
+  void EndModelChange(std::string model_id);
+  [[nodiscard]] const std::string& GetModelId() const { return options_.client.model_id; }
+  // Whether the root has recorded the present model id, and whether the client's nodes know that.
+  [[nodiscard]] bool IsModelIdRecorded() const { return ranks_.IsDescriptionRecorded(); }
+  [[nodiscard]] bool AreAllRanksConfirmed() const { return ranks_.AreAllConfirmed(); }
+
   // Cancels all calls and sends Leave. The session no longer connects.
   void Leave();
   [[nodiscard]] bool HasOpenConnection() const { return ranks_.HasOpenConnection(); }
@@ -139,7 +150,7 @@ class ClientSession {
   [[nodiscard]] Time QueryMembers(std::size_t connection, Duration interval, Time now);
   [[nodiscard]] Time CheckPartialDispatches(Time now);
 
-  const SessionOptions options_;
+  SessionOptions options_;
   SessionHost& host_;
   const bool has_peers_;
   RankAttachments ranks_;
@@ -152,7 +163,8 @@ class ClientSession {
   bool has_left_ = false;
   std::uint64_t awaited_serial_ = 0;
   bool has_delayed_call_ = false;
-  std::map<std::uint64_t, CallId> ticket_ids_;  // By serial, for tickets without an index.
+  std::optional<std::uint64_t> model_change_serial_;  // Of the last call with the present model id.
+  std::map<std::uint64_t, CallId> ticket_ids_;        // By serial, for tickets without an index.
   // What the nodes have been told while the client skips.
   struct SentSkip {
     bool has_call = false;

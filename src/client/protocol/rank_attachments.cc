@@ -59,10 +59,15 @@ Time RankAttachments::Poll(Time now) {
 void RankAttachments::UpdateIsConnected(Time now) {
   if (attach_number_ == 0 || (request_ && attach_number_ == 1)) return;
   confirmation_deadline_ = std::min(confirmation_deadline_, now + kConfirmationTimeout);
-  is_connected_ = true;
-  for (std::size_t index = 0; index < ranks_.size() && now < confirmation_deadline_; ++index) {
-    is_connected_ &= GetAvailability(index) == Availability::kAbsent || FindState(index) != nullptr;
+  is_connected_ = now >= confirmation_deadline_ || AreAllConfirmed();
+}
+
+bool RankAttachments::AreAllConfirmed() const {
+  for (std::size_t index = 0; index < ranks_.size(); ++index) {
+    if (GetAvailability(index) != Availability::kAbsent && FindState(index) == nullptr)
+      return false;
   }
+  return true;
 }
 
 void RankAttachments::Connect(std::size_t rank_index) {
@@ -205,6 +210,13 @@ void RankAttachments::Detach(std::size_t rank_index) {
   ranks_[rank_index].is_evicted = false;
   ++unattached_count_;
   lost_ranks_.push_back(rank_index);
+}
+
+void RankAttachments::DetachAll() {
+  outdated_number_ = attach_number_;
+  for (std::size_t index = 0; index < ranks_.size(); ++index) {
+    if (ranks_[index].attach_number != 0 && !ranks_[index].is_evicted) Detach(index);
+  }
 }
 
 void RankAttachments::HandleExclusion(std::size_t rank_index, CallIndex index) {

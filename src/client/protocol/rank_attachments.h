@@ -37,6 +37,8 @@ class RankAttachments {
   void HandleEviction(std::size_t rank_index, std::uint32_t attach_number);
   // Gives the rank up as lost, so that the next Attach covers it.
   void Detach(std::size_t rank_index);
+  // Has the next Attach, which has the client's present description, cover all ranks.
+  void DetachAll();
   // Closes all connections permanently.
   void Reject(const std::string& reason);
 
@@ -62,6 +64,11 @@ class RankAttachments {
   [[nodiscard]] std::uint32_t GetAnsweredNumber() const {
     return attach_number_ - (request_ ? 1 : 0);
   }
+  [[nodiscard]] bool IsDescriptionRecorded() const {
+    return GetAnsweredNumber() > outdated_number_;
+  }
+  // Returns whether the nodes of all attached ranks have confirmed their latest attachment.
+  [[nodiscard]] bool AreAllConfirmed() const;
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
   [[nodiscard]] bool AreAllWelcomed() const { return closed_count_ + awaited_welcome_count_ == 0; }
   [[nodiscard]] bool HasOpenConnection() const { return closed_count_ < ranks_.size(); }
@@ -106,7 +113,8 @@ class RankAttachments {
   LogPosition connect_position_ = 0;
   CallId first_unused_call_;
   std::uint32_t attach_number_ = 0;
-  std::uint32_t join_number_ = 0;  // Of the latest request that has voided the earlier ones.
+  std::uint32_t join_number_ = 0;      // Of the latest request that has voided the earlier ones.
+  std::uint32_t outdated_number_ = 0;  // Of the latest request with an earlier description.
   std::optional<Attach> request_;
   std::size_t request_rank_index_ = 0;
 

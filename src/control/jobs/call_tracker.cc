@@ -323,6 +323,13 @@ bool CallTracker::MayBeOutOfStep(const Job& job, const OpenCall& call) {
 
 std::optional<Failure> CallTracker::FindJobFailure(const Job& job, const CallId& id,
                                                    const OpenCall& call) const {
+  // The next start has another model id than the terms that the call has so far.
+  if (!job.is_running && call.stage != Stage::kHeld) {
+    return Failure{FailureCode::kModelMismatch,
+                   fmt::format("rank {} had begun this step when another rank changed to "
+                               "model_id='{}'; change it at the same point of all ranks' calls",
+                               machine_, job.start.value().model_id)};
+  }
   if (MayBeOutOfStep(job, call) && call.needs_join) {
     return Failure{FailureCode::kJoin,
                    fmt::format("rank {} has made calls that the other ranks have not seen; all "

@@ -62,9 +62,11 @@ void ClientSessions::RefuseConflicts(const Hello& hello) {
       conflicts.emplace_back(connection, false);
       continue;
     }
+    const ClientDescription& worker = state_.registry.workers.GetWorker(state_.machine).client;
+    const std::string& model_id = (worker.id == owner.id ? worker : owner).model_id;
     Require(!hello.client.serves_experts || !owner.serves_experts,
             "the experts of rank={} are already served by {}{}", state_.machine, owner.process,
-            owner.model_id.empty() ? "" : fmt::format(" with model_id='{}'", owner.model_id));
+            model_id.empty() ? "" : fmt::format(" with model_id='{}'", model_id));
     if (other.hello.group != hello.group) continue;
     Require(other.is_silent && other.rank_state && other.rank_state->status == RankStatus::kLost,
             "another client, {}, already drives rank={} in this world and group", owner.process,

@@ -138,6 +138,15 @@ void Job::ApplyEntry(const ClientAttached& entry) {
   JobClient* client = FindClientIn(clients, client_id);
   if (client == nullptr)
     client = &clients.emplace_back(JobClient{entry.client, 0, entry.placement_version, true});
+  const std::string& model_id = entry.client.model_id;
+  // A join causes a failure, and so a new start, by itself.
+  if (std::exchange(client->description.model_id, model_id) != model_id && is_running &&
+      !entry.is_joining) {
+    is_running = false;
+    ++version;
+    failure.reset();
+    start.value().model_id = model_id;
+  }
   client->attach_number = entry.attach_number;
   client->was_admitted_as_joiner = entry.is_joining;
   client->has_left = false;
@@ -188,7 +197,8 @@ void Job::ApplyEntry(const RanksLost& entry) {
 void Job::ApplyEntry(const JobStarted& entry, LogPosition position) {
   is_running = true;
   ++version;
-  start = {next_index, position, entry.model_id};
+  // Without a failure, the callers have not restarted at a common point.
+  start = {start && !failure ? start->index : next_index, position, entry.model_id};
   for (JobRank& rank : ranks) {
     // The callers may have restarted at another point, which an absent one does not know.
     if (rank.status == RankStatus::kLost && failure) rank.resume_index = JobRank::kNoEnd;

@@ -46,7 +46,7 @@ struct JobRank {
 };
 
 struct JobStart {
-  CallIndex index = 0;
+  CallIndex index = 0;  // A start that follows only a change of the model id keeps it.
   LogPosition position = 0;
   std::string model_id;
   HULMESH_FIELDS(index, position, model_id)
@@ -60,7 +60,8 @@ struct JobFailure {
 
 // One run of a group's clients, as a function of the log. A job begins suspended, and each failure
 // suspends it again: no call runs until all ranks have submitted the same one and noticed the
-// failure. The reasons are in journal/jobs-and-pairing.md.
+// failure. A client's change of its model id suspends it without a failure. The reasons are in
+// journal/jobs-and-pairing.md and journal/model-identity.md.
 struct Job {
   JobId id = 0;
   std::uint64_t group = 0;

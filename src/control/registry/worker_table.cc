@@ -87,6 +87,10 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
     worker.is_attached = true;
     ++worker.attach_count;
   }
+  // The client may have changed its model id, which holds for its absent ranks too.
+  for (WorkerRecord& worker : workers_) {
+    if (worker.client.id == client.id) worker.client.model_id = client.model_id;
+  }
 }
 
 void WorkerTable::DetachWorkers(const MachineSet& machines, LogPosition position) {

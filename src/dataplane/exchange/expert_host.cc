@@ -24,7 +24,7 @@ void ExpertHost::SetWorker(ConnectionId connection) {
   if (worker_ && worker_->connection == connection && worker_->client == record.client.id) {
     worker_->loader.RepeatRequest();
   } else {
-    worker_ = Worker{connection, record.client.id, HashModelId(record.client.model_id)};
+    worker_ = Worker{connection, record.client.id};
   }
   worker_->change_position = record.change_position;
   worker_->attach_time = context_.now;
@@ -59,9 +59,9 @@ void ExpertHost::HandleRegistryChanged() {
     return context_.registry.jobs.IsDecided({entry.first, UINT64_MAX}) || IsWorkerAvailable();
   });
   if (!worker_) return;
-  if (worker_->client != context_.registry.workers.GetWorker(context_.machine).client.id) {
-    return DetachWorker();
-  }
+  const ClientDescription& client = context_.registry.workers.GetWorker(context_.machine).client;
+  if (worker_->client != client.id) return DetachWorker();
+  worker_->model_hash = HashModelId(client.model_id);
   if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine,
                                       context_.config.GetMachineCount())) {
     worker_->drop_request_id = first_request_id_ + requests_.size();
@@ -79,8 +79,10 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
   Request* request = FindRequest(reply.request_id);
   if (!worker_ || worker_->connection != connection || request == nullptr) return;
   ValidateExpertReply(context_.config, reply, request->slots, /*allows_sum=*/false);
-  context_.compute_meter.RecordRows(std::popcount(request->slots), Duration(reply.row_nanoseconds),
-                                    context_.now);
+  if (!reply.is_model_changing) {
+    context_.compute_meter.RecordRows(std::popcount(request->slots),
+                                      Duration(reply.row_nanoseconds), context_.now);
+  }
   AnswerRequest(*request, reply);
   DiscardClosedRequests();
 }
@@ -89,7 +91,8 @@ void ExpertHost::AnswerRequest(Request& request, const ExpertReply& reply) {
   const Request answered = std::exchange(request, {});
   if (answered.relay != nullptr)
     return ApplyExpertReply(reply, *answered.relay, answered.handle, answered.slots);
-  answered.kept_entry->second.request.SetReply(reply.failed_slots, reply.terms);
+  answered.kept_entry->second.request.SetReply(reply.failed_slots, reply.terms,
+                                               reply.is_model_changing);
   const bool lacks_memory =
       MemoryReservation(context_.memory).UseBytes(reply.terms.size(), "kept terms").has_value();
   if (reply.failed_slots != 0 || lacks_memory) kept_entries_.erase(answered.kept_entry);
@@ -286,7 +289,8 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
     return UnavailableReason::kNoWorker;
   }
   if (IsPaused()) return UnavailableReason::kFailed;
-  if (worker_->model_hash != tag.model_hash) return UnavailableReason::kOtherModel;
+  if (worker_->model_hash != tag.model_hash)
+    return is_log_behind ? UnavailableReason::kStarting : UnavailableReason::kOtherModel;
   if (worker_->change_position > tag.start_position) return UnavailableReason::kOwnerChanged;
   return std::nullopt;
 }

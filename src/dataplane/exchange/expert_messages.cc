@@ -15,7 +15,8 @@ ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work) {
              .source = work.source,
              .token_index = work.token_index,
              .slots = std::move(request.slots),
-             .row = work.row};
+             .row = work.row,
+             .model_hash = tag.model_hash};
   message.clear();
   AppendClientMessage(request, message);
   return message;
@@ -40,7 +41,9 @@ void ApplyExpertReply(const ExpertReply& reply, Relay& relay, std::uint32_t hand
   if (reply.failed_slots == 0) {
     relay.AddTerms(handle, slots, reply.terms);
   } else {
-    relay.AddUnavailableSlots(handle, slots, reply.failed_slots, UnavailableReason::kFailed);
+    relay.AddUnavailableSlots(
+        handle, slots, reply.failed_slots,
+        reply.is_model_changing ? UnavailableReason::kStarting : UnavailableReason::kFailed);
   }
 }
 

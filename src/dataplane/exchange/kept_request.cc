@@ -17,19 +17,21 @@ SlotMask KeptRequest::AddAttempt(const ExpertWork& work) {
   return slots;
 }
 
-void KeptRequest::SetReply(SlotMask failed_slots, ByteView terms) {
+void KeptRequest::SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing) {
   if (std::exchange(is_answered_, true)) return;
   failed_slots_ = failed_slots;
+  is_model_changing_ = is_model_changing;
   terms_.assign(terms.begin(), terms.end());
   ForwardReply();
 }
 
 void KeptRequest::ForwardReply() {
   for (const auto [relay, handle, slots] : std::exchange(attempts_, {})) {
-    if (slots == slots_) {
-      ApplyExpertReply({.failed_slots = failed_slots_, .terms = terms_}, *relay, handle, slots);
-    } else if (failed_slots_ != 0) {
-      relay->AddUnavailableSlots(handle, slots, slots, UnavailableReason::kFailed);
+    if (slots == slots_ || failed_slots_ != 0) {
+      ApplyExpertReply({.failed_slots = slots == slots_ ? failed_slots_ : slots,
+                        .terms = terms_,
+                        .is_model_changing = is_model_changing_},
+                       *relay, handle, slots);
     } else {
       relay->AddTerms(handle, slots, SelectTerms(terms_, term_bytes_, slots_, slots));
     }

@@ -19,7 +19,7 @@ class KeptRequest {
   // Returns the slots of `work` that this request has, and answers them now or at its reply.
   SlotMask AddAttempt(const ExpertWork& work);
   // Takes the fields of an ExpertReply. Does nothing if the request is answered.
-  void SetReply(SlotMask failed_slots, ByteView terms);
+  void SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing = false);
   // All relays are about to be destroyed.
   void ClearAttempts() { attempts_.clear(); }
 
@@ -38,6 +38,7 @@ class KeptRequest {
   std::uint32_t term_bytes_;
   std::vector<Attempt> attempts_;  // Any of them may be the source's latest.
   bool is_answered_ = false;
+  bool is_model_changing_ = false;
   SlotMask failed_slots_ = 0;
   Bytes terms_;
 };

@@ -77,6 +77,7 @@ struct SimulatedCall final : ClientCall {
   // Counts the caller's calls since it last restarted its pass. The protocol never sees it.
   std::uint64_t position = 0;
   std::uint64_t previous_error_count = 0;  // Exceptions that the caller had got before this call.
+  std::string model_id;                    // Of the client, when it sent the call.
   Time start_time{};
   Epoch first_epoch = 0;  // The oldest epoch of the client's nodes at `start_time`.
   bool follows_unresolved_outcome = false;  // Of its caller, since the last failed step.

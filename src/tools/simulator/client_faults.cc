@@ -13,7 +13,8 @@ constexpr Duration kMinRestartDelay = 10ms;
 
 void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
   const bool has_workers = setup_.config.expert_mode == ExpertMode::kClient;
-  const Kind last_kind = has_workers ? Kind::kReplaceModel : Kind::kBreakConnection;
+  const Kind last_worker_kind = setup_.has_model_ids ? Kind::kUpdateModel : Kind::kReplaceModel;
+  const Kind last_kind = has_workers ? last_worker_kind : Kind::kBreakConnection;
   const Kind kind = scheduler_.DrawBool(0.3)
                         ? (setup_.focus == Focus::kJobs ? Kind::kBreakConnection : Kind::kPause)
                         : Kind(scheduler_.DrawIndex(static_cast<int>(last_kind) + 1));
@@ -23,9 +24,10 @@ void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
   JobLauncher::Process* process = launcher_.FindProcess(slot);
   if (process == nullptr) return;
   SimulatedClient* client = process->client.get();
-  static constexpr std::array kNames{
-      "restart job",      "rolling restart", "replace",   "pause",   "pause and replace",
-      "break connection", "raise",           "fail load", "compete", "replace model"};
+  static constexpr std::array kNames{"restart job",   "rolling restart",   "replace",
+                                     "pause",         "pause and replace", "break connection",
+                                     "raise",         "fail load",         "compete",
+                                     "replace model", "update model"};
   scheduler_.Trace("FAULT {} at {} for {} ms", kNames[static_cast<int>(kind)], client->GetName(),
                    duration / 1ms);
   if (kind >= Kind::kRaise) return InjectWorkerFault(kind, slot, duration);
@@ -86,10 +88,32 @@ void ClientFaults::InjectWorkerFault(Kind kind, std::size_t slot, Duration durat
   } else if (kind == Kind::kCompete) {
     SimulatedClient* competitor = launcher_.StartCompetitor(slot).client.get();
     ScheduleFault(duration, [competitor] { competitor->Kill(); });
+  } else if (kind == Kind::kUpdateModel) {
+    UpdateModel(slot, duration);
   } else {
     failure_codes_.insert({FailureCode::kJoin, FailureCode::kModelMismatch});
     ReplaceProcess(slot, 0ms, /*has_other_model=*/true);
     ScheduleFault(duration + 2 * kMinRestartDelay, [this, slot] { ReplaceProcess(slot, 0ms); });
+  }
+}
+
+// One worker or all of them change to the other model, at different times, and later back.
+void ClientFaults::UpdateModel(std::size_t slot, Duration duration) {
+  // A client that attaches again while its job recovers from a failure joins it.
+  failure_codes_.insert({FailureCode::kJoin, FailureCode::kModelMismatch});
+  const bool updates_all = scheduler_.DrawBool(0.7);
+  const Duration max_delay = scheduler_.DrawLogUniform(10us, 100ms);
+  for (std::size_t other = 0; other < setup_.processes.size(); ++other) {
+    const JobLauncher::Process* process = launcher_.FindProcess(other);
+    if (process == nullptr || !setup_.processes[other].serves_experts ||
+        (other != slot && !updates_all))
+      continue;
+    SimulatedClient* client = process->client.get();
+    const Duration delay = scheduler_.DrawDuration(max_delay);
+    ScheduleFault(delay,
+                  [client] { client->SetModel(std::string(kOtherModelId), kNoiseVariantCount); });
+    scheduler_.ScheduleAfter(delay + duration,
+                             [client] { client->SetModel(std::string(kModelId), 0); });
   }
 }
 

@@ -35,10 +35,12 @@ class ClientFaults {
     kFailLoad,
     kCompete,
     kReplaceModel,
+    kUpdateModel,  // Needs model ids.
   };
 
   [[nodiscard]] std::vector<std::size_t> ListSlots(bool needs_worker, MachineId machine) const;
   void InjectWorkerFault(Kind kind, std::size_t slot, Duration duration);
+  void UpdateModel(std::size_t slot, Duration duration);
   void RestartJob(std::size_t slot, bool is_rolling, Duration duration);
   void ReplaceProcess(std::size_t slot, Duration delay, bool has_other_model = false);
   void ScheduleFault(Duration delay, Scheduler::Action action);

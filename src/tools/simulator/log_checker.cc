@@ -185,11 +185,11 @@ void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
   LatestCommit& latest = latest_commits_[{outcome.call.job, rank}];
   // Its peers or its weights may have changed between two runs.
   Require<Error>(!latest.call || latest.call->client != call->client ||
-                     latest.run_index == run->first_index ||
+                     latest.run_index == run->resumption_index ||
                      latest.call->previous_error_count < call->previous_error_count,
                  "pairing: {} continues in step={} without an exception for a failed step",
                  call->client->GetName(), outcome.step);
-  latest = {call, run->first_index};
+  latest = {call, run->resumption_index};
 }
 
 // A rank may be missing only if its client or machine has failed since its latest committed call.
@@ -237,7 +237,7 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
 bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run) const {
   MachineSet later_ranks;  // Of the steps after the rejected one.
   const CallIndex end_index = history_.GetRegistry().jobs.FindJob(call.job)->next_index;
-  for (CallIndex index = end_index; index-- > run.first_index;) {
+  for (CallIndex index = end_index; index-- > run.resumption_index;) {
     const Outcome& outcome = history_.FindStep({call.job, index})->outcome;
     if (!outcome.IsCommitted()) return false;
     for (const SimulatedCallPointer& earlier_call : history_.GetCalls({call.job, index})) {
@@ -302,7 +302,8 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
     case FailureCode::kModelMismatch:
       return (run != nullptr && run->has_other_worker) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {
-               return client->GetOptions().client.model_id == kOtherModelId;
+               return client->GetOptions().client.model_id == kOtherModelId ||
+                      client->HasChangedModel();
              });
     case FailureCode::kNoCapacity:
       return history_.has_lacked_memory || LacksHolders(outcome);

@@ -211,13 +211,13 @@ std::string OutputChecker::FindSumViolation(const Token& token,
     const std::string defect = FindDefect(token, term);
     if (defect.empty()) continue;
     return fmt::format("P1: a term comes from {}: {} slot={} machine={} of {}", defect,
-                       token.Describe(), term.slot, term.machine, term.client->process);
+                       token.Describe(), term.slot, term.machine, term.client.value().process);
   }
   return fmt::format("P1: wrong result: {}", token.Describe());
 }
 
 std::string OutputChecker::FindDefect(const Token& token, const Execution& execution) const {
-  if (execution.client == nullptr) return "";
+  if (!execution.client) return "";
   if (!execution.has_weights) return "weights that are not loaded";
   if (execution.position) {
     return execution.position == token.call.position ? "" : "a call at another position";
@@ -225,7 +225,7 @@ std::string OutputChecker::FindDefect(const Token& token, const Execution& execu
   const JobRun* run = token.run;
   if (run == nullptr) return "a job that has not started";
   const std::string& model_id = execution.client->model_id;
-  const std::string& caller_model_id = token.call.client->GetOptions().client.model_id;
+  const std::string& caller_model_id = token.call.model_id;
   if (model_id != run->model_id || (!caller_model_id.empty() && model_id != caller_model_id)) {
     return "another model";
   }

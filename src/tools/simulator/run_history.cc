@@ -151,7 +151,11 @@ void RunHistory::AddOutcome(const Outcome& outcome) {
 }
 
 void RunHistory::AddStart(const JobStarted& entry) {
-  JobRun run{registry_.jobs.FindJob(entry.job)->next_index, registry_.members, entry.model_id};
+  const CallIndex index = registry_.jobs.FindJob(entry.job)->next_index;
+  const bool follows_commit = index > 0 && FindStep({entry.job, index - 1})->outcome.IsCommitted();
+  const bool is_continued = follows_commit && !runs_[entry.job].empty();
+  JobRun run{index, is_continued ? runs_[entry.job].back().resumption_index : index,
+             registry_.members, entry.model_id};
   for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
     const ClientDescription& worker = registry_.workers.GetWorker(machine).client;
     run.workers[machine] = GetWorkerIdentity(worker);
@@ -182,6 +186,22 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
       run.has_other_worker |=
           run.workers.try_emplace(machine, identity).first->second != identity ||
           entry.client.model_id != run.model_id;
+    }
+  }
+  for (const MachineId machine : entry.owned_ranks.ToSet().ToVector()) {
+    const ClientDescription& previous = registry_.workers.GetWorker(machine).client;
+    if (previous.id == entry.client.id) AddModelChange(machine, previous, entry.client);
+  }
+}
+
+void RunHistory::AddModelChange(MachineId machine, const ClientDescription& previous,
+                                const ClientDescription& client) {
+  for (auto& [job, runs] : runs_) {
+    for (JobRun& run : runs) {
+      const auto worker = run.workers.find(machine);
+      if (client.model_id == run.model_id && worker != run.workers.end() &&
+          worker->second == GetWorkerIdentity(previous))
+        worker->second = GetWorkerIdentity(client);
     }
   }
 }

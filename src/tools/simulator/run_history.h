@@ -21,9 +21,11 @@ using WorkerIdentity = std::pair<std::string, ClientId>;
 // The calls of a job from one start to the next.
 struct JobRun {
   CallIndex first_index = 0;
-  MachineSet members;  // Of the cluster, at the start.
+  CallIndex resumption_index = 0;  // Of the first run since the latest failed step.
+  MachineSet members;              // Of the cluster, at the start.
   std::string model_id;
-  // Per machine: its worker at the start or, if it had none, its first one after that.
+  // Per machine: its worker at the start or, if it had none, its first one after that. That
+  // worker may change to `model_id` later.
   std::map<MachineId, WorkerIdentity> workers;
   bool has_other_worker = false;  // A worker with another identity or model id has attached.
 };
@@ -108,6 +110,8 @@ class RunHistory {
   void AddPlacementResult(std::uint64_t request_id, bool is_installed);
   void AddStart(const JobStarted& entry);
   void AddAttachment(const ClientAttached& entry);
+  void AddModelChange(MachineId machine, const ClientDescription& previous,
+                      const ClientDescription& client);
 
   SimulatedCluster& cluster_;
   Registry registry_;

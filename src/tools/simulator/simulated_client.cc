@@ -76,6 +76,21 @@ void SimulatedClient::DiscardCall(SimulatedCall& call) {
   EditSession().DiscardCall(call);
 }
 
+void SimulatedClient::SetModel(std::string model_id, ModelVariant variant) {
+  AddInput([this, model = std::pair(std::move(model_id), variant)] {
+    if (!std::exchange(next_model_, model)) session_.BeginModelChange();
+  });
+}
+
+void SimulatedClient::FinishModelChange() {
+  if (!next_model_ || !session_.CanChangeModel()) return;
+  std::tie(options_.client.model_id, expert_options_.variant) =
+      std::exchange(next_model_, std::nullopt).value();
+  model_change_time_ = scheduler_.GetTime();
+  scheduler_.Trace("{} changes to model_id={}", GetName(), options_.client.model_id);
+  EditSession().EndModelChange(options_.client.model_id);
+}
+
 void SimulatedClient::StartTimer(Duration delay, Scheduler::Action action) {
   scheduler_.ScheduleAfter(
       delay, [this, action = std::move(action)]() mutable { AddInput(std::move(action)); });
@@ -118,7 +133,8 @@ Time SimulatedClient::GetConnectedTime(std::size_t rank_index) const {
 }
 
 Time SimulatedClient::GetServingTime(std::size_t rank_index) const {
-  return std::max(GetConnectedTime(rank_index), experts_[rank_index].GetAvailableTime());
+  return std::max(
+      {GetConnectedTime(rank_index), experts_[rank_index].GetAvailableTime(), model_change_time_});
 }
 
 void SimulatedClient::RecordWait(ByteView message) {
@@ -206,6 +222,7 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   Require<Error>(!std::exchange(data.is_sent, true), "P2: {} sends index={} twice to rank={}",
                  GetName(), submit.index, options_.ranks[rank_index]);
   call->needs_join |= submit.needs_join;
+  call->model_id = options_.client.model_id;
   // The client no longer waits for its job to start.
   std::erase_if(waits_, [](const Wait& wait) { return wait.is_skip; });
   cluster_.ReachPoint(ProtocolPoint::kSubmitted, options_.ranks[rank_index]);
@@ -286,6 +303,7 @@ void SimulatedClient::RunRound() {
       if (call->error) RefuseHeldRequests(*call);
       if (on_call_changed) on_call_changed(call);
     }
+    FinishModelChange();
     if (on_poll) on_poll();
   } while (IsAlive() && (needs_poll_ || !inputs_.empty()));
   wake_time_ = kNever;

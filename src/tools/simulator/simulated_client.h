@@ -33,6 +33,8 @@ class SimulatedClient final : private SessionHost {
   // Runs the experts for a dispatched two-call step.
   void CombineCall(SimulatedCall& call);
   void DiscardCall(SimulatedCall& call);
+  // Changes the model id and the weights once the calls so far are retired.
+  void SetModel(std::string model_id, ModelVariant variant);
   // Runs `action` after `delay`, once the process is not paused.
   void StartTimer(Duration delay, Scheduler::Action action);
 
@@ -44,6 +46,7 @@ class SimulatedClient final : private SessionHost {
 
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool HasBrokenConnection() const { return has_broken_connection_; }
+  [[nodiscard]] bool HasChangedModel() const { return model_change_time_ != Time::min(); }
   [[nodiscard]] bool IsLeaving() const { return is_leaving_; }
   [[nodiscard]] bool IsAlive() const { return end_time_ == kNever; }
   [[nodiscard]] Time GetEndTime() const { return end_time_; }
@@ -92,6 +95,7 @@ class SimulatedClient final : private SessionHost {
   void StartConnectionTimer(std::size_t connection, Duration delay, Scheduler::Action action);
   void WakeAt(Time time);
   void RunRound();
+  void FinishModelChange();
   void HandleMessage(std::size_t connection, const ClientMessageView& message);
   void HandleResultRow(std::size_t rank_index, const ResultRow& row);
   void RunExpertBatch(std::size_t rank_index);
@@ -103,8 +107,10 @@ class SimulatedClient final : private SessionHost {
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
   SimulatedRequester& requester_;
-  const SessionOptions options_;
-  const ExpertOptions expert_options_;
+  SessionOptions options_;
+  ExpertOptions expert_options_;
+  std::optional<std::pair<std::string, ModelVariant>> next_model_;
+  Time model_change_time_ = Time::min();
   std::vector<Connection> connections_;
   std::deque<SimulatedExperts> experts_;
   std::vector<Scheduler::Action> inputs_;

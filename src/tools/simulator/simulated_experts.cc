@@ -7,6 +7,7 @@
 #include "numeric/builtin_expert.h"
 #include "numeric/partial_sum.h"
 #include "protocol/limits.h"
+#include "protocol/link_records.h"
 
 namespace hulmesh {
 namespace {
@@ -40,6 +41,8 @@ void SimulatedExperts::HandleRequest(ByteView body) {
                [this, bytes = Bytes(body.begin(), body.end())] {
                  const auto request = Decode<ExpertRequest>(bytes);
                  if (is_raising_) return RefuseRequest(request);
+                 if (request.model_hash != HashModelId(client_.model_id))
+                   return RefuseRequest(request, /*is_model_changing=*/true);
                  RunExperts(request, request.layer, std::nullopt);
                });
 }
@@ -56,10 +59,12 @@ void SimulatedExperts::Combine(ByteView body, int layer, std::uint64_t position)
   RunExperts(Decode<ExpertRequest>(body), layer, position);
 }
 
-void SimulatedExperts::RefuseRequest(const ExpertRequest& request) {
+void SimulatedExperts::RefuseRequest(const ExpertRequest& request, bool is_model_changing) {
   SlotMask slots = 0;
   for (const SlotAssignment& slot : request.slots) slots |= SlotMask{1} << slot.slot;
-  send_message_(EncodeClientMessage(ExpertReply{request.request_id, slots}));
+  send_message_(EncodeClientMessage(ExpertReply{.request_id = request.request_id,
+                                                .failed_slots = slots,
+                                                .is_model_changing = is_model_changing}));
 }
 
 void SimulatedExperts::SetRaising(bool is_raising) {
@@ -96,7 +101,7 @@ void SimulatedExperts::RunExperts(const ExpertRequest& request, int layer,
     const Execution execution{slot.slot,
                               machine_,
                               options_.variant + noise,
-                              &client_,
+                              client_,
                               !client_.serves_experts || HasWeights(layer, slot.expert),
                               position};
     RunExpertVariant(execution.variant, layer, slot.expert, request.dtype, request.row.data(),

@@ -25,7 +25,7 @@ struct Execution {
   std::uint8_t slot = 0;
   MachineId machine = 0;
   ModelVariant variant = 0;
-  const ClientDescription* client = nullptr;
+  std::optional<ClientDescription> client;  // At that time.
   bool has_weights = true;
   std::optional<std::uint64_t> position;  // Two-call mode: that of the hosting client's call.
 };
@@ -55,7 +55,7 @@ class SimulatedExperts {
   void HandleLoad(const LoadExperts& load);
   // Answers a request of a two-call step whose hosting call has `layer` and `position`.
   void Combine(ByteView body, int layer, std::uint64_t position);
-  void RefuseRequest(const ExpertRequest& request);
+  void RefuseRequest(const ExpertRequest& request, bool is_model_changing = false);
 
   [[nodiscard]] bool HasWeights(int layer, ExpertId expert) const;
 
