@@ -1,4 +1,4 @@
-# NW37: per-layer archives are joined, and further empty cells shift counts (partly open)
+# NW37: per-layer archives are joined, and further empty cells shift counts
 
 ## Found by
 
@@ -14,16 +14,14 @@ The fix of NW20 did not cover archives, and that of NW18 exempted these cells.
 
 ## Fix
 
-An array whose label names no layer takes the layer of its file. Those cells are rejected with their line. A single column under pandas' header `0`
-still reads as one more expert, since it cannot be told from a count of zero. It is rejected only above a multiple of 8 counts.
+An array whose label names no layer takes the layer of its file. Those cells are rejected with their line. A single column that starts with 0 needs `--experts`, which tells pandas' header
+from a count of zero. The first fix asked for that only above a multiple of 8 counts, and so read other models with one more expert.
 
 ## Cost
 
-A sheet with empty rows above its counts must be trimmed.
+A sheet with empty rows above its counts must be trimmed. A column whose first expert has no load needs the flag.
 
 ## Test
 
-`test_archives_that_are_named_after_layers_stay_apart` in `tests/tools/test_import.py`, and `test_invalid_counts_file_names_the_cause` in
-`tests/placement/test_place.py`.
-
-`test_pandas_header_above_a_single_column_adds_no_expert` in `tests/placement/test_place.py` is an expected failure.
+`test_archives_that_are_named_after_layers_stay_apart` in `tests/tools/test_import.py`, and `test_invalid_counts_file_names_the_cause` and
+`test_counts_table_gives_most_replicas_to_its_hot_experts` in `tests/placement/test_place.py`.

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/check.h"
+#include "placer/counts_records.h"
 #include "topology/text_parsing.h"
 #include "topology/text_table.h"
 
@@ -13,25 +14,26 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
-constexpr std::size_t kMinIndexRowCount = 4;
+constexpr std::size_t kMaxCheckedIndexCount = 8;  // Later indexes may restart in the next layer.
+constexpr std::size_t kMinIndexCount = 4;  // Unless they start at 0, fewer are probably counts.
+constexpr std::size_t kMaxRecordColumnCount = 3;  // Layer, expert and count.
 
 // True for the line "0,1,2,..." that pandas writes above the rows, from `first_index` on.
 bool IsIndexHeader(const Json& row, std::size_t first_index) {
   for (std::size_t column = 0; column < row.size(); ++column) {
     if (row[column] != first_index + column) return false;
   }
-  return row.size() >= kMinHeaderColumnCount;
+  return row.size() >= (first_index == 0 ? 2 : kMinIndexCount);
 }
 
 // True for a column that starts with consecutive numbers, as one of layers or experts does.
 bool IsIndexColumn(const Json& rows, std::size_t column) {
-  for (std::size_t index = 0; index < std::min(rows.size(), kMinHeaderColumnCount); ++index) {
+  for (std::size_t index = 0; index < std::min(rows.size(), kMaxCheckedIndexCount); ++index) {
     if (rows[index].size() < 2 ||
         rows[index][column] != rows[0][column].get<double>() + static_cast<double>(index))
       return false;
   }
-  return rows.size() >= kMinIndexRowCount;
+  return rows.size() >= (column == 0 && rows[0][0] == 0 ? 2 : kMinIndexCount);
 }
 
 // True if each of several lines is one number whose thousands `separator` may group.
@@ -64,15 +66,24 @@ void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
   const bool has_header = IsIndexHeader(rows.front(), 0) ||
                           (IsIndexHeader(rows.front(), 1) && shape.layer_count != std::ssize(rows));
   Require(rows.size() == 1 || !has_header,
-          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
-          "header",
+          "{}: the line holds the column indexes; remove it, or save the counts as JSON or .npy",
           table.front().location);
+  const std::size_t column_count = rows.front().size();
+  if (column_count == 1 || shape.expert_count == std::ssize(rows.front())) return;
+  const bool is_narrow = column_count <= kMaxRecordColumnCount;
+  const std::string header_remedy =
+      fmt::format("add the header {}expert_id,count if each line is one expert's, ",
+                  column_count == kMaxRecordColumnCount ? "layer_id," : "");
   for (const std::size_t column : {0U, 1U}) {
     Require(!IsIndexColumn(rows, column),
             "{}: column {} holds consecutive numbers, which may be indexes of layers or experts; "
-            "remove it, or save the counts as JSON or .npy",
-            name, column + 1);
+            "{}remove it, or pass --experts={} if these are counts",
+            name, column + 1, is_narrow ? header_remedy : "", column_count);
   }
+  Require(!is_narrow || rows.size() <= column_count,
+          "{}: the first of only {} columns may hold ids; {}or pass --experts={} if each line is a "
+          "layer",
+          name, column_count, header_remedy, column_count);
 }
 
 // Rejects spaces that may group thousands, since something else separates the cells.
@@ -167,47 +178,83 @@ void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_co
       empty_line_number);
 }
 
+// Rejects a separator at the end of every line, after which a last expert may lack its counts.
+void RejectEmptyLastColumn(const std::vector<TextLine>& lines, std::ptrdiff_t expert_count,
+                           const std::string& name, const CountsShape& shape) {
+  const auto has_empty_last_cell = [](const TextLine& line) {
+    const std::size_t end = line.text.find_last_not_of(" \t,;");
+    // Tabs also align comments, and may trail the cells of other separators.
+    const bool is_tab_separated = line.comment.empty() && line.text.find('\t') < end;
+    return end == line.text.npos ||
+           line.text.find_first_of(is_tab_separated ? ",;\t" : ",;", end) != line.text.npos;
+  };
+  Require(shape.expert_count == expert_count || !std::ranges::all_of(lines, has_empty_last_cell),
+          "{}:{}: the last cells are empty; write 0 for an expert without load, or pass "
+          "--experts={} if the model has no further one",
+          name, lines.front().number, expert_count);
+}
+
+// Returns the counts of a table with a header of names, which numpy.savetxt writes as a comment.
+std::optional<Json> ParseRecords(std::vector<TableRow> table,
+                                 const std::vector<TextLine>& all_lines, const std::string& name,
+                                 const CountsShape& shape) {
+  static const std::regex kCommentedHeader(R"(# ?(\w{1,32}[,; \t]){1,2}counts? {0,32})");
+  for (const TextLine& line : all_lines) {
+    if (!line.IsBlank()) break;
+    if (!std::regex_match(line.comment, kCommentedHeader)) continue;
+    const TableRow header = SplitTable(line.comment.substr(1), name).front();
+    if (FindCountsColumns(header)) table.insert(table.begin(), header);
+  }
+  const std::optional<CountsColumns> columns = FindCountsColumns(table.front());
+  if (!columns) return std::nullopt;
+  Json counts = SumCountsRecords(table, *columns, shape.expert_count);
+  for (TableRow& row : table) row.cells = {row.cells[columns->count]};
+  std::erase_if(table, [](const TableRow& row) { return !ParseNumber<double>(row.cells[0]); });
+  RejectAmbiguousPoints(table, name);
+  return counts;
+}
+
 }  // namespace
 
 Json ParseCountsTable(std::string_view content, const std::string& name, const CountsShape& shape) {
   const std::vector<TextLine> all_lines = SplitAllLines(content, name);
   const std::vector<TextLine> lines = SplitLines(content, name);
   RejectSkippedCells(all_lines, name);
+  const std::vector<TableRow> table = SplitTable(content, name);
+  Require(!table.empty(), "{} has no counts", name);
+  if (std::optional<Json> counts = ParseRecords(table, all_lines, name, shape)) return *counts;
   RejectAmbiguousCommas(lines, name);
   RejectAmbiguousSpaces(lines, name);
-  const std::vector<TableRow> table = SplitTable(content, name);
   Json rows = Json::array();
   for (const auto& [location, cells] : table) {
     Json& row = rows.emplace_back();
     for (const std::string& cell : cells) {
       const std::optional<double> count = ParseNumber<double>(cell);
       Require(count.has_value(),
-              "{}: '{:.20}' is not a number; expected one line of counts per layer, with no header",
+              "{}: '{:.20}' is not a number; expected one line of counts per layer with no header, "
+              "or the first line layer_id,expert_id,count",
               location, cell);
       row.push_back(count.value_or(0));
     }
   }
-  Require(!rows.empty(), "{} has no counts", name);
   RejectAmbiguousTable(table, rows, name, shape);
   RejectAmbiguousPoints(table, name);
   // One count per line is a single layer, not a model with a single expert.
   const bool is_single_column =
       std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; });
   RejectSkippedRows(all_lines, is_single_column, name);
-  // pandas writes 0 above an unnamed series, and most models have a multiple of 8 experts.
-  Require(
-      !is_single_column || rows.size() == 1 || rows.size() % 8 != 1 || rows[0][0] != 0 ||
-          shape.expert_count == std::ssize(rows),
-      "{}: the 0 above {} counts may be the column's index; remove it if so, or pass --experts={}",
-      table.front().location, rows.size() - 1, rows.size());
-  // Several rows with the same empty cells at their ends are the padding of a sheet.
-  static const std::regex kEmptyLastCells(R"([,;] {0,32}[,;] {0,32}$)");
-  Require(lines.size() > 1 || !std::regex_search(lines.front().text, kEmptyLastCells),
-          "{}: the last cells are empty; remove them, or write 0 for an expert without load",
-          table.front().location);
   if (is_single_column) {
     for (Json& row : rows) row = Json(row.front());
+    // pandas writes 0 above an unnamed series.
+    if (rows.size() > 1 && rows[0] == 0 && shape.expert_count != std::ssize(rows)) {
+      Require(shape.expert_count == std::ssize(rows) - 1,
+              "{0}: the 0 above {1} counts may be the column's index; pass --experts={1} if so, "
+              "and otherwise --experts={2}",
+              table.front().location, rows.size() - 1, rows.size());
+      rows.erase(0);
+    }
   }
+  RejectEmptyLastColumn(lines, std::ssize(is_single_column ? rows : rows.front()), name, shape);
   return rows;
 }
 

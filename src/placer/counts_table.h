@@ -13,8 +13,9 @@ struct CountsShape {
   std::optional<int> expert_count;
 };
 
-// Returns the counts of a text table as [layers, experts], or those of a single column as
-// [experts]. Throws InvalidArgument, naming `name`, if the text has another plausible reading.
+// Returns the counts of a text table, also one of counts_records.h, as [layers, experts], or those
+// of a single column as [experts]. Throws InvalidArgument, naming `name`, if the text has another
+// plausible reading.
 [[nodiscard]] nlohmann::json ParseCountsTable(std::string_view content, const std::string& name,
                                               const CountsShape& shape);
 

@@ -165,7 +165,7 @@ TEST(CountsFileTest, LoadsJsonAndTextAsUsersSaveThem) {
 
 TEST(CountsFileTest, RejectsMalformedCounts) {
   for (const char* content : {"", "[]", "[[]]", "{}", "[1,", "[[1, 2], [3]]", "[[1], 2]", "[-1]",
-                              "[\"1\"]", "[[[[1]]]]", "expert,count\n0,1", "1 nan", "1 2\n3"}) {
+                              "[\"1\"]", "[[[[1]]]]", "expert,count\n0", "1 nan", "1 2\n3"}) {
     EXPECT_THROW(static_cast<void>(LoadCountsText(content)), InvalidArgument) << content;
   }
 }

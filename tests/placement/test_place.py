@@ -58,6 +58,22 @@ def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
         (b"0,1,2,3,4,5,6,7\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
         (b"1,2,3,4,5,6,7,8\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
         (b"0\n" + b"9\n" * 8, "counts:1: the 0 above 8 counts may be the column's index"),
+        (b"0\n" + b"9\n" * 12, "counts:1: the 0 above 12 counts may be the column's index"),
+        (b"0,1,2,3\n9,9,9,9\n", "counts:1: the line holds the column indexes"),
+        (b"0,9,9,9,9\n1,9,9,9,9\n", "column 1 holds consecutive numbers"),
+        (b"3,0,90\n3,5,70\n3,2,20\n4,7,90\n", "add the header layer_id,expert_id,count"),
+        (b"0,90\n5,70\n2,20\n", "add the header expert_id,count"),
+        (b"layer_id,expert_id,count\n", "has no counts"),
+        (b"layer_id,expert_id,count\n3,0,5\n3,1,\n", "counts:3: the line has 2 cells"),
+        (b'layer_id,expert_id,count\n3,0,"1,200"\n', "counts:2: the line has 4 cells"),
+        (b"layer_id;expert_id;count\n3;0;1.200\n3;1;50\n", "the point in '1.200' may separate"),
+        (b"layer_id,expert_id,count\n3,0.5,7\n", "counts:2: expert_id='0.5' is not an integer"),
+        (b"layer_id,expert_id,count\n1e9,0,7\n", "counts:2: layer_id='1e9' is not an integer"),
+        (b"layer_id,expert_id,count\n3,0,-7\n", "counts:2: count='-7' is not a number"),
+        (b"block,expert_id,count\n3,0,7\n", "no column is named layer_id"),
+        (b"9,8,7,6,\n5,9,9,9,\n", "counts:1: the last cells are empty"),
+        (b"9;8;7;6;;\r\n5;9;9;9;;\r\n", "counts:1: the last cells are empty"),
+        (b"9\t8\t7\t6\t\n5\t9\t9\t9\t\n", "counts:1: the last cells are empty"),
         (b"PK\x03\x04", "numpy.save"),
         (b"", "has no counts"),
         (b"0,0,0\n0,0,0\n", "all counts are 0"),
@@ -104,17 +120,42 @@ def test_invalid_counts_file_names_the_cause(run_hulmesh, tmp_path, content, mes
     assert not (tmp_path / "out").exists()
 
 
-@pytest.mark.xfail(
-    reason="NW37: the header 0 is a count unless the expert count is a multiple of 8",
-    raises=AssertionError,
-    strict=True,
+RECORDS = [
+    (layer, expert, 900 if expert == layer + 2 else 10 + expert)
+    for layer in (3, 4)
+    for expert in (0, 5, 2, 7, 1, 6, 3, 4)
+]
+
+
+def format_records(header, line_format="{0},{1},{2}\n", records=RECORDS):
+    return header + "".join(line_format.format(*record) for record in records)
+
+
+@pytest.mark.parametrize(
+    ("content", "flags", "expert_count", "hot_experts"),
+    [
+        (format_records("layer_id,expert_id,count\n"), [], 8, [5, 6]),
+        (format_records('\ufeff"Count";"Expert";"Layer"\r\n', "{2};{1};{0}\r\n"), [], 8, [5, 6]),
+        (format_records("# layer_id,expert_id,count\n", "{0:e},{1:e},{2:e}\n"), [], 8, [5, 6]),
+        (format_records("rank,layer_id,expert_id,count\n", "0,{0},{1},{2}\n"), [], 8, [5, 6]),
+        (format_records("expert_id,count\n", "{1},{2}\n", RECORDS[:8]), [], 8, [5]),
+        ("layer_id,expert_id,count\n0,2,90\n0,-1,999\n0,0,5\n", ["--experts=8"], 8, [2]),
+        ("layer_id,expert_id,count\n0,7,1\n0,1,500\n" * 3 + "0,2,600\n", [], 8, [1]),
+        ("0\n9\n9\n900\n9\n9\n9\n", ["--experts=6"], 6, [2]),
+        ("0\n9\n9\n900\n9\n9\n9\n", ["--experts=7"], 7, [3]),
+        ("9,900,9,9,9,\n9,9,9,900,9,\n", ["--experts=5"], 5, [1, 3]),
+    ],
 )
-def test_pandas_header_above_a_single_column_adds_no_expert(run_hulmesh, tmp_path):
-    (tmp_path / "counts").write_text("0\n" + "9\n" * 12)
-    flags = "--counts counts --torus 3x3x2 --top-k 2 --slots 18 -o placement.json"
-    process = run_hulmesh("place", *flags.split(), cwd=tmp_path, check=False)
-    if "may be the column's index" not in process.stderr:
-        assert len(np.unique(load_rows(tmp_path / "placement.json"))) == 12
+def test_counts_table_gives_most_replicas_to_its_hot_experts(
+    run_hulmesh, tmp_path, content, flags, expert_count, hot_experts
+):
+    (tmp_path / "counts").write_bytes(content.encode())
+    command = "place --counts counts --torus 2x2x1 --top-k 1 --slots 12 -o placement.json"
+    run_hulmesh(*command.split(), *flags, cwd=tmp_path)
+    rows = load_rows(tmp_path / "placement.json")
+    replica_counts = [np.bincount(row[row >= 0]) for row in rows]
+    assert [len(counts) for counts in replica_counts] == [expert_count] * len(hot_experts)
+    assert np.argmax(replica_counts, axis=1).tolist() == hot_experts
 
 
 @pytest.mark.parametrize(
