@@ -65,7 +65,7 @@ def main() -> None:
         try:
             run_on_hosts(
                 *(directory, host_count, "up", "--host-file", hosts, "--host", "{host}"),
-                *("--credentials", keys, "--torus", torus, "--experts", host_count),
+                *("--create", "--credentials", keys, "--torus", torus, "--experts", host_count),
                 *("--top-k", top_k, "--hidden", hidden_size, "--dispatch-dtype=fp8"),
                 *("--link-rate=unlimited", "--link-emulation=off", "--no-fsync"),
             )

@@ -47,9 +47,8 @@ def create_host(host: int) -> None:
     flags = (f"--torus={HOST_COUNT}x2x2", "--experts=8", "--hidden=64", "--link-rate=unlimited")
     if HOST_COUNT % 16 == 0:
         flags = (f"--torus={HOST_COUNT // 4}x4x4", *flags[1:])
-    run_command(
-        host, "up", *flags, f"--host-file={path}", f"--host={host}", f"--credentials={keys}"
-    )
+    flags += (f"--host-file={path}", f"--host={host}", f"--credentials={keys}", "--create")
+    run_command(host, "up", *flags)
 
 
 def create_credentials() -> None:

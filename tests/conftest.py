@@ -71,10 +71,11 @@ def start_host(tmp_path, run_hulmesh):
     for name in ("keys", "other_keys"):
         run_hulmesh("credentials", "--host-file", tmp_path / "hosts", "--output", tmp_path / name)
 
-    def start_with_flags(name, *flags, keys="keys", check=True):
+    def start_with_flags(name, *flags, keys="keys", create=True, check=True):
         return run_hulmesh(
             *("up", "--state-dir", tmp_path / name, "--torus=2x2x2", "--experts=8", *flags),
             *("--host-file", tmp_path / "hosts", "--host", name, "--credentials", tmp_path / keys),
+            *(["--create"] if create else []),
             check=check,
         )
 

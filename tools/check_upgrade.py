@@ -1,8 +1,9 @@
 """Checks that whole state directories of an earlier commit open with the current build.
 
 Usage: /usr/bin/python3 tools/check_upgrade.py COMMIT...
-Each commit is built in build-COMMIT. Its program and client write a cluster on one host and one on
-three, with a dead machine and a changed placement. The current ones must find all of it.
+Each commit is built in build-COMMIT; a build directory can take its place. Its program and client
+write a cluster on one host and one on three, with a dead machine and a changed placement. The
+current ones must find all of it.
 """
 
 import os
@@ -102,7 +103,9 @@ def check_upgrade(old_build: Path, host_names: str, parent: Path) -> None:
         run_command(
             old_build / "bin/hulmesh", "credentials", host_file, "--output", parent / "keys"
         )
+        usage = subprocess.check_output([old_build / "bin/hulmesh", "up", "--help"], text=True)
         for directory, flags in host_flags.items():
+            flags += ["--create"] if "--create" in usage else []
             flags += [host_file, f"--host={directory.name}", f"--credentials={parent / 'keys'}"]
     record = parent / "results.npz"
     run_cluster(old_build, host_flags, OLD_CLIENT, record)
@@ -113,7 +116,7 @@ def main() -> None:
     if len(sys.argv) < 2:
         sys.exit(__doc__)
     for commit in sys.argv[1:]:
-        old_build = build_commit(commit)
+        old_build = Path(commit).resolve() if Path(commit).is_dir() else build_commit(commit)
         for host_names in ("a", "abc"):
             with tempfile.TemporaryDirectory(prefix="hulmesh-") as parent:
                 check_upgrade(old_build, host_names, Path(parent))

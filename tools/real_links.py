@@ -150,7 +150,7 @@ class NamespaceTorus:
                 *("--state-dir", self.directory / f"m{machine}", *self.cluster_flags),
                 *("--host-file", hosts, "--host", f"m{machine}", "--credentials", keys),
                 *("--wiring", wiring, "--link-emulation=off", "--dispatch-dtype=fp8"),
-                "--allow-faults",
+                *("--allow-faults", "--create"),
             )
 
         with concurrent.futures.ThreadPoolExecutor(len(self.machines)) as executor:

@@ -25,6 +25,7 @@ struct UpArguments {
   std::string credentials_directory;
   int base_port = kDefaultBasePort;
   int timeout_seconds = static_cast<int>(LaunchOptions().timeout / std::chrono::seconds(1));
+  bool may_create_cluster = false;
   bool skips_wait = false;
   bool only_prepares = false;
 };
@@ -62,6 +63,7 @@ int RunUp(const UpArguments& arguments) {
   const ClusterConfig config = ResolveConfig(state_directory, arguments, hosts);
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,
+                        .may_create_cluster = arguments.may_create_cluster,
                         .has_settings_file = !arguments.settings_file.empty(),
                         .flag_setting_keys = arguments.cluster_flags.ListGivenSettingKeys(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
@@ -96,7 +98,8 @@ CommandRunner DefineUp(CLI::App& command) {
       "  hulmesh up --state-dir /tmp/mesh --torus 4x4x4 --experts 32 --link-rate 100Mbit\n"
       "  hulmesh up --state-dir /tmp/mesh    # after `down`: same settings, same data\n"
       "  hulmesh up --state-dir /tmp/mesh --link-rate 1Gbit    # or with new settings\n"
-      "  hulmesh up --state-dir /srv/mesh --host-file hosts.txt --host a --credentials keys");
+      "  hulmesh up --state-dir /srv/mesh --host-file hosts.txt --host a --credentials keys "
+      "--create");
   const auto arguments = std::make_shared<UpArguments>(command);
   AddStateDirectoryOption(command, arguments->state_directory);
   CLI::Option* host_file =
@@ -112,6 +115,9 @@ CommandRunner DefineUp(CLI::App& command) {
       .add_option("--base-port", arguments->base_port,
                   "First of 6 + machine count ports, for TCP and UDP")
       ->needs(host_file);
+  command.add_flag("--create", arguments->may_create_cluster,
+                   "For the first start of several hosts, on each; otherwise a new state directory "
+                   "only joins a running cluster");
   command.add_option("--settings", arguments->settings_file,
                      "For a spare: a copy of another host's cluster.json, in place of the flags");
   command.add_option("--wiring", arguments->wiring_file,

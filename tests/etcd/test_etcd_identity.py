@@ -37,8 +37,7 @@ def test_host_of_a_removed_cluster_stays_out_of_an_identical_one(create_hosts, t
     hosts.stop_all()
     for name in "ab":
         hosts.run(name, "down", "--remove")
-        hosts.start(name, "--no-wait")
-    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    hosts.create_cluster_without("c")
     assert old_ids.isdisjoint(list_member_ids(hosts))
     result = hosts.run_step()
     wait_until(lambda: "holds another cluster" in hosts.run("c", "up", check=False).stderr)
@@ -60,40 +59,69 @@ def test_two_new_members_found_no_cluster_beside_a_survivor(create_hosts, tmp_pa
     assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
 
 
-@pytest.mark.parametrize("names", ["ac", "cb"])
-def test_any_two_hosts_found_a_cluster_that_the_third_joins(create_hosts, names):
+@pytest.mark.parametrize("names", ["abc", "acb", "cba"])
+def test_cluster_is_created_once_the_third_member_starts(create_hosts, tmp_path, names):
     hosts = create_hosts()
-    for name in names:
+    for name in names[:2]:
         hosts.start(name, "--no-wait")
-    wait_until(lambda: hosts.get_status("c").get("member_count") == 2)
+    hosts.assert_refused(names[0], f"of host {names[2]}: a new cluster needs", "up", "--timeout=3")
+    assert list(tmp_path.glob("*/etcd/*/data/member/wal/*.wal")) == []
     hosts.start_all()
     hosts.run_step()
 
 
-@pytest.mark.parametrize("names", ["ab", "bc"])
-def test_cluster_is_founded_although_the_answer_with_a_token_was_lost(
-    create_hosts, tmp_path, names
-):
-    hosts = create_hosts()
-    hosts.start("a", "--prepare-only")
-    (tmp_path / "a/etcd/0/is_new").write_text("0123456789abcdef 1")  # Drawn for member 1.
-    run_in_parallel(lambda name: hosts.start(name, "--no-wait"), names)
-    wait_until(lambda: hosts.get_status("b").get("member_count") == 2)
-    hosts.start_all()
-    hosts.run_step()
+@pytest.mark.parametrize("options", [{}, {"a": "z=0 etcd", "b": "z=1"}])
+@pytest.mark.parametrize("flags", [[], ["--no-wait"], ["--prepare-only"]])
+def test_first_start_without_create_is_refused(create_hosts, tmp_path, options, flags):
+    hosts = create_hosts(**options)
+    for process in run_in_parallel(
+        lambda name: hosts.start(name, "--timeout=1", *flags, create=False, check=False), "ab"
+    ):
+        assert process.returncode == 1 and "add --create on all hosts" in process.stderr
+    assert list(tmp_path.glob("[ab]/*")) == []
 
 
-def test_member_of_a_host_that_has_reached_the_cluster_founds_no_other(create_hosts, tmp_path):
+def test_interrupted_first_start_resumes_without_create(create_hosts):
     hosts = create_hosts()
     for name in "ab":
         hosts.start(name, "--no-wait")
-    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+        hosts.run(name, "down")
     hosts.start("c", "--prepare-only")
-    hosts.run("a", "down")
-    hosts.run("b", "down", "--remove")
-    hosts.start("b", "--no-wait")
-    hosts.assert_refused("c", "waits for both others", "up", "--timeout=3")
-    assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
+    run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
+    hosts.run_step()
+
+
+def test_directory_prepared_by_an_earlier_release_needs_create(create_hosts, tmp_path):
+    hosts = create_hosts()
+    for member, name in enumerate("abc"):
+        hosts.start(name, "--prepare-only")
+        (tmp_path / f"{name}/etcd/{member}/may_create").unlink()
+        hosts.run(name, "up", "--no-wait")
+    hosts.assert_refused("a", "a new cluster needs `hulmesh up --create`", "up", "--timeout=3")
+    assert list(tmp_path.glob("*/etcd/*/data/member/wal/*.wal")) == []
+    run_in_parallel(lambda name: hosts.run(name, "up", "--create"), "abc")
+    hosts.run_step()
+
+
+def test_cluster_is_created_although_the_answer_with_a_token_was_lost(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start("a", "--prepare-only")
+    (tmp_path / "a/etcd/0/is_new").write_text("0123456789abcdef 1")  # Drawn for member 1.
+    hosts.start_all()
+    hosts.run_step()
+
+
+def test_member_of_a_host_that_has_reached_the_cluster_creates_no_other(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    hosts.run("c", "down", "--remove")
+    hosts.start("c", "--prepare-only")
+    for name in "ab":
+        hosts.run(name, "down", "--remove")
+    for name in "ab":
+        hosts.start(name, "--no-wait")
+    hosts.assert_refused("c", "waits for both others", "up", "--create", "--timeout=3")
+    assert list(tmp_path.glob("*/etcd/*/data/member/wal/*.wal")) == []
 
 
 def test_new_members_that_have_seen_the_survivor_found_no_cluster_when_it_stops(
@@ -153,16 +181,25 @@ def test_used_log_is_kept_at_the_second_start(create_hosts, tmp_path):
     assert list(tmp_path.glob("a/etcd/*/data/cluster_token")) == []
 
 
-@pytest.mark.xfail(strict=False, reason="OP1: two members without data create a new cluster")
-def test_two_new_members_reuse_no_step_number_while_the_survivor_is_down(create_hosts, tmp_path):
-    hosts = create_hosts("--replicas=2")
+@pytest.mark.parametrize(("create", "cause"), [(False, "add --create"), (True, "of host a: a new")])
+def test_two_new_members_reuse_no_step_number_while_the_survivor_is_down(
+    create_hosts, tmp_path, create, cause
+):
+    hosts = create_hosts("--replicas=3", "--copies=3")
     hosts.start_all()
-    step, _ = hosts.run_step()
+    step, batches = hosts.run_step()
+    hosts.run_step()  # Its commit makes the first one durable on the survivor.
     hosts.stop_all()
     for name in "bc":
         shutil.rmtree(tmp_path / name)
-    processes = run_in_parallel(lambda name: hosts.start(name, "--timeout=10", check=False), "bc")
-    if "member_count" in hosts.get_status("b"):
-        assert hosts.run_step("b")[0] > step
-    else:
-        assert [process.returncode for process in processes] == [1, 1]
+    for process in run_in_parallel(
+        lambda name: hosts.start(name, "--timeout=10", create=create, check=False), "bc"
+    ):
+        assert process.returncode == 1 and cause in process.stderr
+    assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
+    run_in_parallel(lambda name: hosts.start(name, create=create), "bc")
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step("b")[0] > step + 1

@@ -188,8 +188,7 @@ def test_recovered_member_keeps_its_data_beside_a_second_cluster(
     hosts.run("a", "recover", "--accept-loss")
     for name in "bc":
         shutil.rmtree(tmp_path / name)
-        hosts.start(name, "--no-wait")
-    wait_until(lambda: hosts.get_status("b").get("member_count") == 2)
+    hosts.create_cluster_without("a")
     advice = "keep this directory, remove their new ones"
     wait_until(lambda: advice in hosts.run("a", "up", "--timeout=5", check=False).stderr)
     hosts.run("c", "down", "--remove")  # The second cluster has no quorum now.
@@ -211,7 +210,7 @@ def test_upgraded_host_without_a_member_rejoins_after_a_second_cluster(create_ho
     (tmp_path / "d/deployment.json").write_text(json.dumps(deployment))
     for name in "bc":
         shutil.rmtree(tmp_path / name)
-        hosts.start(name, "--no-wait")
+    hosts.create_cluster_without("a")
     wait_until(lambda: hosts.read_deployment("b")["etcd_cluster_id"])
     hosts.run("d", "up", "--timeout=2", check=False)
     hosts.run("d", "down")

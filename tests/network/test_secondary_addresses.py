@@ -25,7 +25,7 @@ SOURCE_CHANGE_SCRIPT = f"""
 "$@" --state-dir=a --host=a --no-wait
 until [ -e a/etcd/0/identity.pem ]; do sleep 0.1; done
 {ROUTE_CHANGE_SCRIPT}
-"$@" --state-dir=b --host=b --no-wait
+for name in b c; do "$@" --state-dir=$name --host=$name --no-wait; done
 timeout 20 sh -c 'until grep -q "epoch 1:" */cluster.log; do sleep 0.1; done'
 """
 START_SCRIPT = """
@@ -68,6 +68,7 @@ def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp
         "--hidden=32",
         "--host-file=hosts",
         "--credentials=keys",
+        "--create",
     ]
     command = [
         *UNSHARE,

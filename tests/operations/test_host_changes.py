@@ -166,7 +166,9 @@ def test_cluster_restarts_after_all_dns_names_have_new_addresses(hosts, hulmesh_
     if subprocess.run([*prefix, "true"]).returncode != 0:
         pytest.skip("needs a user namespace")
     flags = ("--torus=2x2x2", "--experts=8", "--hidden=64", f"--host-file={tmp_path}/hosts")
-    start_hosts(lambda name: (*flags, f"--credentials={tmp_path}/keys", f"--host={name}"))
+    start_hosts(
+        lambda name: (*flags, f"--credentials={tmp_path}/keys", f"--host={name}", "--create")
+    )
     result = hosts.run_step()
     for name in "abc":
         hosts.run(name, "down")

@@ -97,6 +97,7 @@ def test_results_survive_the_loss_of_all_disks_of_a_rack(tmp_path, run_hulmesh, 
             run_hulmesh(
                 *("up", "--state-dir", tmp_path / name, "--host-file", host_path, "--host", name),
                 *("--credentials", tmp_path / "keys", "--torus=8x1x1", "--experts=8", "--top-k=2"),
+                "--create",
                 *("--hidden=64", "--retain-steps=100", *(["--no-wait"] if name != "d" else [])),
             )
 

@@ -25,7 +25,7 @@ def start_hosts(options):
         run_command(
             *("nsenter", f"--net=/run/netns/m{host}", options.program, "up", "--torus=3x3x3"),
             *("--state-dir", options.directory / f"m{host}", "--hidden=1024"),
-            *("--link-rate", f"{options.mbit}Mbit"),
+            *("--create", "--link-rate", f"{options.mbit}Mbit"),
             *("--host-file", host_file, "--host", f"m{host}", "--credentials", keys),
         )
 

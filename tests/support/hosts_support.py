@@ -113,8 +113,12 @@ class CustomHosts(Hosts):
         self.addresses[name] = f"{self.network}.{number + 10}"
         self.write_host_file()
 
-    def start(self, name, *flags, directory_name=None, check=True):
-        """Runs the first command. A flag in `flags` replaces the cluster's flag of that name."""
+    def start(self, name, *flags, directory_name=None, create=True, check=True):
+        """Runs the first command. A flag in `flags` replaces the cluster's flag of that name.
+
+        A spare, which has a `directory_name`, gets no --create.
+        """
+        flags += ("--create",) if create and directory_name is None else ()
         merged_flags = {str(flag).partition("=")[0]: flag for flag in (*self.flags, *flags)}
         return self.run(
             *(directory_name or name, "up", *merged_flags.values(), f"--host={name}"),
@@ -125,6 +129,22 @@ class CustomHosts(Hosts):
     def start_all(self, *flags):
         run_in_parallel(lambda name: self.start(name, *flags), self.options)
         self.wait_until_healthy()
+
+    def create_cluster_without(self, name):
+        """Creates a cluster with a temporary directory for that host, whose own stays unused."""
+        others = [
+            other for other in self.options if other != name and "etcd" in self.options[other]
+        ]
+        self.start(name, "--create", "--no-wait", directory_name="temporary")
+        run_in_parallel(lambda other: self.start(other, "--no-wait"), others)
+        wait_until(lambda: self.get_status(others[0]).get("member_count") == 3)
+        wait_until(
+            lambda: all(
+                member["is_healthy"] for member in self.get_status(others[0])["etcd_members"]
+            )
+        )
+        self.run("temporary", "down", "--remove")
+        wait_until(lambda: self.get_status(others[0]).get("member_count") == 2)
 
     def stop_all(self):
         run_in_parallel(lambda name: self.run(name, "down"), self.options)

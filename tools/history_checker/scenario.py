@@ -145,9 +145,9 @@ def create_host_flags(program: Path, parent: Path, host_count: int) -> list[list
     )
     command = [str(program), "credentials", f"--host-file={host_file}", f"--output={keys}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    return [
-        [f"--host-file={host_file}", f"--credentials={keys}", f"--host={name}"] for name in names
-    ]
+    # Spares and hosts with new disks repeat these flags, so they test a repeated --create too.
+    flags = ["--create", f"--host-file={host_file}", f"--credentials={keys}"]
+    return [[*flags, f"--host={name}"] for name in names]
 
 
 def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -> None:

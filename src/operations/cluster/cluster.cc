@@ -31,7 +31,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// How long a host that serves again waits for the other machines.
+// How long a host of an existing cluster waits for others that start at the same time.
 constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
 
 // A removal leaves mount points and their ancestors, as directories without files.
@@ -59,6 +59,8 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
   if (options.credentials_directory.empty()) return deployment;
   ValidateCredentials(options.credentials_directory, deployment.ListEtcdIps());
   ResolveHostAddresses(deployment);
+  if (deployment.host_ips.size() > 1 && !options.may_create_cluster)
+    RequireRunningEtcdMember(deployment, std::min(options.timeout, kRestartGracePeriod));
   return deployment;
 }
 
@@ -205,13 +207,14 @@ void RepairCredentials(const StateDirectory& state_directory, const fs::path& so
 }
 
 void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConfig& config,
-                        const Deployment& deployment, const fs::path& credentials_directory) {
-  if (credentials_directory.empty()) {
+                        const Deployment& deployment, const LaunchOptions& options) {
+  if (options.credentials_directory.empty()) {
     CreateCredentials(state_directory.GetCredentialsDirectory(), deployment.host_ips);
   } else {
-    CopyCredentials(credentials_directory, state_directory.GetCredentialsDirectory());
+    CopyCredentials(options.credentials_directory, state_directory.GetCredentialsDirectory());
   }
-  PrepareEtcdMembers(state_directory, deployment);
+  PrepareEtcdMembers(state_directory, deployment,
+                     options.may_create_cluster || deployment.host_ips.size() == 1);
   SaveDeployment(state_directory, deployment);
   SaveClusterConfig(state_directory, config);  // Last: it marks the directory as complete.
 }
@@ -309,8 +312,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
     guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
                   options.executable);
   }
-  if (is_new)
-    CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
+  if (is_new) CreateClusterFiles(state_directory, config, deployment, options);
+  if (options.may_create_cluster) AllowClusterCreation(state_directory, deployment);
   // A spare takes its name only now that nothing on this host keeps it from starting.
   if (running_config) AnnounceHostToQuorum(state_directory, config);
   for (const int member : missing.etcd_members) {

@@ -27,6 +27,8 @@ struct LaunchOptions {
   std::optional<std::string> client_group;
   // Credentials to copy into a new state directory. Required with several hosts.
   std::filesystem::path credentials_directory;
+  // On several hosts, a new state directory otherwise only joins a cluster whose etcd runs.
+  bool may_create_cluster = false;
   bool has_settings_file = false;  // The requested settings are a copy of another host's.
   std::vector<std::string> flag_setting_keys;  // Of the settings given as flags.
   LaunchStage last_stage = LaunchStage::kServing;

@@ -37,6 +37,8 @@ constexpr Duration kPeerListTimeout = 30s;
 constexpr Duration kDataPollInterval = 100ms;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
+// Written by `up --create`. It has an effect only on a member that has never run.
+constexpr const char* kCreationFileName = "may_create";
 // In the data directory, the token of a member that creates a cluster, until its log has records.
 constexpr const char* kTokenFileName = "cluster_token";
 // Marks data that `recover` has written, and from which the member has not run yet.
@@ -207,11 +209,20 @@ std::optional<int> FindEstablishedPeer(const PeerMemberLists& lists) {
   return std::nullopt;
 }
 
-std::string DescribeWait(const Deployment& deployment, std::optional<int> established_peer) {
+std::string DescribeWait(const Deployment& deployment, std::optional<int> established_peer,
+                         const std::optional<EtcdPairing>& pairing) {
+  if (!established_peer && !pairing) {
+    return fmt::format(
+        "waits for both others with their data{}",
+        deployment.etcd_cluster_id.empty() ? "; a new cluster needs `hulmesh up --create`" : "");
+  }
   if (!established_peer) {
-    return deployment.etcd_cluster_id.empty()
-               ? "waits for one more new member, or for both others with their data"
-               : "waits for both others with their data";
+    const std::optional<int> peer = pairing->FindUnreadyPeer(deployment);
+    if (!peer) return "creates a cluster with the other two";
+    return fmt::format(
+        "waits for member {} of host {}: a new cluster needs `hulmesh up --create` on the hosts of "
+        "all three members. If two members have lost their data, see `hulmesh recover`",
+        *peer, deployment.GetHostName(deployment.etcd_host_indexes[*peer]));
   }
   return fmt::format(
       "waits for a quorum of the cluster that runs on host {0}. If two members have lost their "
@@ -235,7 +246,8 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
     RequireLocalMember(deployment, member);
     if (!deployment.etcd_cluster_id.empty() || known_peer) {
       pairing.reset();  // This host has reached the cluster, so that exists.
-    } else if (!pairing) {
+    } else if (!pairing && std::filesystem::exists(state_directory.GetEtcdDirectory(member) /
+                                                   kCreationFileName)) {
       pairing.emplace(state_directory, deployment, member, path);
     }
     const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
@@ -252,7 +264,7 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
     if (pairing && !established_peer) {
       if (const auto token = pairing->TryPair(deployment, lists)) return {*token};
     }
-    if (const std::string wait = DescribeWait(deployment, known_peer);
+    if (const std::string wait = DescribeWait(deployment, known_peer, pairing);
         std::exchange(reported_wait, wait) != wait) {
       fmt::print(stderr, "etcd member {} has no data, and {}\n", member, wait);
     }
@@ -426,14 +438,23 @@ std::filesystem::path FindEtcdProgram() {
   throw Error("etcd is not in $PATH; on Debian, install the package etcd-server");
 }
 
-void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment) {
+void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,
+                        bool creates_cluster) {
   const std::vector<int> members = deployment.GetLocalEtcdMembers();
-  const NewMemberRecord record{members.size() == kEtcdMemberCount ? DrawClusterToken() : ""};
+  const NewMemberRecord record{
+      creates_cluster && members.size() == kEtcdMemberCount ? DrawClusterToken() : ""};
   for (const int member : members) {
     CreatePrivateDirectory(state_directory.GetEtcdRoot());
     CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
     record.Save(state_directory.GetEtcdDirectory(member) / kNewMemberFileName);
     SyncDirectory(state_directory.GetEtcdRoot());
+  }
+}
+
+void AllowClusterCreation(const StateDirectory& state_directory, const Deployment& deployment) {
+  for (const int member : deployment.GetLocalEtcdMembers()) {
+    if (IsNewEtcdMember(state_directory, member))
+      WritePrivateFile(state_directory.GetEtcdDirectory(member) / kCreationFileName, "");
   }
 }
 

@@ -15,8 +15,12 @@ inline constexpr std::string_view kEtcdStartPrefix = "hulmesh starts etcd";
 // Searches $PATH. Throws Error if etcd is not installed.
 [[nodiscard]] std::filesystem::path FindEtcdProgram();
 
-// Creates the directories of this host's members in a new state directory.
-void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment);
+// Creates the directories of this host's members in a new state directory. A host with all three
+// creates their cluster if `creates_cluster` is true.
+void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,
+                        bool creates_cluster);
+// Lets this host's members that have never run create a cluster, as in etcd_pairing.h.
+void AllowClusterCreation(const StateDirectory& state_directory, const Deployment& deployment);
 // Returns whether the member has never run, and has not found that it replaces another one.
 [[nodiscard]] bool IsNewEtcdMember(const StateDirectory& state_directory, int member);
 // Deletes the data of a member that is not running.
@@ -29,8 +33,8 @@ void WipeEtcdMember(const StateDirectory& state_directory, int member);
 
 // Turns the calling process into the member. A member that has lost its data has forgotten its
 // votes, so it first has the other two remove it and add it under a new identity. The member of a
-// new state directory cannot tell whether it has; it waits for their quorum, or pairs with another
-// new one, as in etcd_pairing.h.
+// new state directory cannot tell whether it has; it waits for their quorum, or creates a cluster
+// with them after AllowClusterCreation.
 [[noreturn]] void RunEtcdMember(const StateDirectory& state_directory, int member);
 // Turns the calling process into the member, and makes that the only one of its cluster. It listens
 // on nothing but its Unix socket, saves a snapshot after every second entry, and ends with its

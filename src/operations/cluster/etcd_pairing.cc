@@ -14,6 +14,7 @@ namespace hulmesh {
 namespace {
 
 constexpr int kServerThreadCount = 4;
+constexpr const char* kReadinessPath = "/hulmesh/may_create";
 
 std::string MakeTokenPath(int member) { return fmt::format("/hulmesh/token/{}", member); }
 
@@ -63,6 +64,8 @@ EtcdPairing::EtcdPairing(const StateDirectory& state_directory, const Deployment
     const int enabled = 1;
     setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   });
+  server_->Get(kReadinessPath,
+               [](const auto&, auto& response) { response.set_content("{}", "application/json"); });
   for (int peer = member + 1; peer < kEtcdMemberCount; ++peer) {
     server_->Post(MakeTokenPath(peer), [this, peer](const auto&, auto& response) {
       response.set_content(nlohmann::json(GiveToken(peer)).dump(), "application/json");
@@ -80,6 +83,18 @@ EtcdPairing::~EtcdPairing() { server_->stop(); }
 bool EtcdPairing::HasPartner() {
   const std::lock_guard lock(mutex_);
   return record_.partner.has_value();
+}
+
+std::optional<int> EtcdPairing::FindUnreadyPeer(const Deployment& deployment) const {
+  for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
+    if (peer == member_) continue;
+    try {
+      ConnectToPeer(state_directory_, deployment, member_, peer).Get(kReadinessPath);
+    } catch (const IoError&) {
+      return peer;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string EtcdPairing::GiveToken(int peer) {
@@ -101,6 +116,7 @@ std::optional<std::string> EtcdPairing::TryPair(const Deployment& deployment,
     if (entry && entry->id == ComputeMemberId(entry->peer_url, record_.token)) return record_.token;
     return std::nullopt;
   }
+  if (member_ == 0 || FindUnreadyPeer(deployment)) return std::nullopt;
   for (int peer = 0; peer < member_; ++peer) {
     std::string token;
     try {

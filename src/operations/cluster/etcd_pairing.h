@@ -15,8 +15,8 @@ class SSLServer;
 
 // etcd derives the ids of a new cluster and of its members from their URLs and a token. The token
 // is random, so no two clusters share an id, and a member that has lost its disk cannot get its old
-// one. Only two members that have never run agree on a token; the third takes its id from their
-// quorum.
+// one. Two members agree on a token only while all three have never run and may create a cluster,
+// so none is created while any member has data. The third takes its id from their quorum.
 namespace hulmesh {
 
 // The content of the file that marks a member which has never run.
@@ -30,8 +30,9 @@ struct NewMemberRecord {
 
 [[nodiscard]] std::string DrawClusterToken();
 
-// Listens on the peer port of a new member while it exists, with etcd's mutual TLS. It gives a
-// token to the first higher member that asks, and asks the lower ones. A member pairs only once.
+// Listens, with etcd's mutual TLS, on the peer port of a new member that may create a cluster. It
+// gives a token to the first higher member that asks, and asks the lower ones once both others
+// listen in this way. A member pairs only once.
 //
 // The receiver of a token starts etcd first. Until the giver has seen that, it answers a repeated
 // request, and can still join another pair's cluster, so a crash or a lost answer strands no
@@ -44,6 +45,8 @@ class EtcdPairing {
   ~EtcdPairing();
 
   [[nodiscard]] bool HasPartner();
+  // Returns a member that is down, has data, or has not been allowed to create a cluster.
+  [[nodiscard]] std::optional<int> FindUnreadyPeer(const Deployment& deployment) const;
   // Returns the token once the member may start with it. `lists` is from ReadPeerMemberLists.
   [[nodiscard]] std::optional<std::string> TryPair(const Deployment& deployment,
                                                    const PeerMemberLists& lists);

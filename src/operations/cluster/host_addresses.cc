@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
+#include "base/check.h"
+#include "io/clock.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_membership.h"
+#include "operations/etcd/port_probe.h"
 
 namespace hulmesh {
 
@@ -13,6 +17,18 @@ void ResolveHostAddresses(Deployment& deployment) {
     ResolveHostAddress(deployment, host);
   }
   std::ignore = ListenOnTcpSocket({deployment.GetLocalIp()});
+}
+
+void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout) {
+  const Time deadline = ReadClock() + timeout;
+  while (!IsAnyPortOpen(ListEtcdAddresses(deployment))) {
+    Require<Error>(ReadClock() < deadline,
+                   "this state directory is new, and no etcd member of the host file answers. To "
+                   "create a cluster, add --create on all hosts. To join an existing one, start "
+                   "its other hosts first; if two members have lost their data, see "
+                   "`hulmesh recover`");
+    std::this_thread::sleep_for(timeout / 50);
+  }
 }
 
 std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,

@@ -10,6 +10,10 @@ namespace hulmesh {
 // Resolves all DNS names again. Throws IoError if this host's address is then not a local one.
 void ResolveHostAddresses(Deployment& deployment);
 
+// Throws Error, which names `--create`, unless an etcd member accepts a connection within
+// `timeout`.
+void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout);
+
 // For a new state directory: calls CheckNewHost, and returns its result, or std::nullopt if etcd
 // has no quorum, as while a cluster is being created.
 [[nodiscard]] std::optional<ClusterConfig> FindRunningCluster(
