@@ -382,13 +382,16 @@ def test_three_hosts_form_one_cluster_and_replace_a_lost_host(start_host, run_hu
     wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
     run_hulmesh("down", "--state-dir", tmp_path / "c")
     shutil.rmtree(tmp_path / "c")
-    start_host("c")
+    start_host("c", create=False)
     wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
 
 
 def test_host_serves_after_reboot_while_another_is_down(start_host, run_hulmesh, tmp_path):
-    start_host("a", "--no-wait")
-    start_host("b", "--no-wait")
+    for name in "abc":
+        start_host(name, *(["--no-wait"] if name != "c" else []))
+    for member, name in enumerate("ab"):
+        wait_until(lambda m=member, n=name: has_etcd_member_joined(tmp_path / n, m))
+    run_hulmesh("down", "--state-dir", tmp_path / "c")
     wait_until(lambda: ": 5 members" in read_log(tmp_path / "a") + read_log(tmp_path / "b"))
     run_hulmesh("down", "--state-dir", tmp_path / "b")
     process = run_hulmesh("up", "--state-dir", tmp_path / "b")
