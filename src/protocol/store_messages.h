@@ -29,7 +29,8 @@ struct StoreRequest {
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletions;
   std::vector<KeyRange> reads;  // Executed after the writes, whether or not the condition holds.
-  // `condition` also fails if a spare has replaced one of these hosts.
+  // This and each later `condition` also fails if etcd records a later address for one of these
+  // hosts, or for the writer's. If empty, those of the previous request apply.
   std::vector<HostAddress> member_hosts;
 };
 
@@ -43,6 +44,7 @@ struct StoreResponse {
   std::uint64_t request_id = 0;
   StoreStatus status = StoreStatus::kUnknown;
   std::vector<KeyValue> values;  // The results of the reads, in order and ascending by key.
+  std::vector<HostAddress> replaced_hosts;  // Those that have made the condition fail.
 };
 
 }  // namespace hulmesh

@@ -149,15 +149,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     SetHostAddresses(*deployment);
   }
 
-  void SetHostAddresses(Deployment deployment) {
+  void SetHostAddresses(const Deployment& deployment) {
     if (deployment.host_ips.size() == 1) return;
-    if (deployment.has_unpublished_address)  // The generation is that of the previous address.
-      deployment.host_generations.erase(deployment.local_host_index);
     std::vector<HostAddress> addresses;
     for (MachineId machine = 0; machine < config_.GetMachineCount(); ++machine) {
-      const int host = GetHostIndex(config_, machine);
-      addresses.push_back({static_cast<std::uint32_t>(host), deployment.host_ips.at(host),
-                           deployment.host_generations[host]});
+      addresses.push_back(deployment.GetHostAddress(GetHostIndex(config_, machine)));
     }
     node_.SetHostAddresses(std::move(addresses), ReadClock());
   }

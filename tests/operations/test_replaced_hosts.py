@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import fcntl
+import json
 import shutil
 
 import pytest
@@ -43,16 +44,16 @@ def block_deployment_updates(hosts, names):
         yield
 
 
-def restart_spare_without_fences(hosts):
-    """Deletes the keys that version 0.3.0 does not write, and runs the spare until it adds one."""
-    request = {
-        "key": base64.b64encode(b"hulmesh/deployment/replaced/").decode(),
-        "range_end": base64.b64encode(b"hulmesh/deployment/replaced0").decode(),
-    }
-    assert "deleted" in hosts.post_to_etcd(0, "kv/deleterange", request)
-    hosts.run("spare", "up", "--no-wait")
-    wait_until(lambda: "kvs" in hosts.post_to_etcd(0, "kv/range", request))
-    hosts.run("spare", "down")
+def remove_record_checksum(hosts):
+    """Leaves host d's record as version 0.3.0 writes it."""
+    key = base64.b64encode(b"hulmesh/deployment/host/3").decode()
+    (entry,) = hosts.post_to_etcd(0, "kv/range", {"key": key})["kvs"]
+    record = json.loads(base64.b64decode(entry["value"]))
+    del record["checksum"]
+    value = base64.b64encode(json.dumps(record).encode()).decode()
+    assert "header" in hosts.post_to_etcd(0, "kv/put", {"key": key, "value": value})
+    version_key = base64.b64encode(b"hulmesh/deployment/version").decode()
+    assert "header" in hosts.post_to_etcd(0, "kv/put", {"key": version_key})
 
 
 def run_unavailable_step(hosts):
@@ -66,21 +67,16 @@ def run_unavailable_step(hosts):
 
 
 @pytest.mark.parametrize(
-    ("outdated_hosts", "lacks_fence", "replaces_spare"),
+    ("outdated_hosts", "is_old_record", "replaces_spare"),
     [
         ("de", False, False),
         ("abcde", False, False),
         ("abcde", True, False),
-        pytest.param(
-            "abcde",
-            True,
-            True,
-            marks=pytest.mark.xfail(reason="OP122", raises=pytest.fail.Exception),
-        ),
+        ("abcde", True, True),
     ],
 )
 def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(
-    create_hosts, outdated_hosts, lacks_fence, replaces_spare
+    create_hosts, outdated_hosts, is_old_record, replaces_spare
 ):
     hosts = start_ring(create_hosts)
     if replaces_spare:
@@ -97,8 +93,8 @@ def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(
         hosts.start("d", "--no-wait", directory_name="spare")
         wait_until(lambda: not hosts.read_deployment("spare")["has_unpublished_address"])
         hosts.run("spare", "down")
-        if lacks_fence:
-            restart_spare_without_fences(hosts)
+        if is_old_record:
+            remove_record_checksum(hosts)
         hosts.run("d", "fault", "restart", "--machine=3")
         wait_until(lambda: "accepts connections" not in run_unavailable_step(hosts))
         assert hosts.read_deployment("d")["successor_ip"] == ""

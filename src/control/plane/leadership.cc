@@ -3,7 +3,6 @@
 #include <set>
 #include <utility>
 
-#include "control/commit/fence_keys.h"
 #include "control/membership/root_election.h"
 #include "topology/articulation_points.h"
 
@@ -229,16 +228,11 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
 }
 
 void Leadership::HandleFailedWrite(const StoreResponse& response) {
-  std::set<std::string> keys;
-  for (const KeyValue& entry : response.values) keys.insert(entry.key);
+  const HostAddress local_host = state_.link_states.GetState(state_.machine).host;
   bool is_local_host_fenced = false;
-  for (const auto& [machine, address] : proposed_hosts_) {
-    if (!keys.contains(MakeFenceKey(static_cast<int>(address.host_index), address.ip))) continue;
-    if (address.host_index == state_.link_states.GetState(state_.machine).host.host_index) {
-      is_local_host_fenced |= machine == state_.machine;
-    } else {
-      state_.link_states.FenceHost(address);
-    }
+  for (const HostAddress& host : response.replaced_hosts) {
+    is_local_host_fenced |= host.host_index == local_host.host_index && host.ip == local_host.ip;
+    state_.link_states.FenceHost(host);
   }
   return is_local_host_fenced ? ResignLeadership() : StartRead();
 }
@@ -329,17 +323,16 @@ void Leadership::ProposeEntries(std::vector<LogEntry> entries,
 }
 
 void Leadership::StartWrite() {
-  proposed_hosts_.clear();
+  std::vector<HostAddress> member_hosts;
   if (const auto* record = std::get_if<EpochRecord>(&unwritten_entries_.front())) {
     for (const MachineId member : record->GetMembers().ToVector()) {
       const HostAddress& address = state_.link_states.GetState(member).host;
-      if (!address.ip.empty()) proposed_hosts_[member] = address;
+      if (!address.ip.empty()) member_hosts.push_back(address);
     }
   }
   StoreRequest request = writer_->MakeTransaction(unwritten_entries_);
   // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
-  for (const auto& [member, address] : proposed_hosts_) request.member_hosts.push_back(address);
-  if (!proposed_hosts_.empty()) request.reads.push_back({kFenceKeysBegin, kFenceKeysEnd});
+  request.member_hosts = std::move(member_hosts);
   store_call_.Start(std::move(request), now_);
 }
 

@@ -71,8 +71,7 @@ class Leadership {
   // Notes the delay of steps that a failed or resigned root has recorded and not announced.
   void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
-  // Omits the hosts whose fence keys are in `response` from the next epochs. Resigns if this
-  // machine's host is one.
+  // Omits the replaced hosts from the next epochs, or resigns if this machine's host is one.
   void HandleFailedWrite(const StoreResponse& response);
   void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
   void ProposeNextBatch(const LocalFacts& facts);
@@ -100,7 +99,6 @@ class Leadership {
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;
   std::vector<EventDescription> proposed_events_;
-  std::map<MachineId, HostAddress> proposed_hosts_;  // Of the epoch that is being written.
   CommitTimes commit_times_;
   LogPosition read_start_position_ = 0;
   LogPosition late_batch_end_position_ = 0;

@@ -77,6 +77,17 @@ class ClusterTest : public testing::Test {
     return response;
   }
 
+  // Of a second host without processes, whose predecessors thus have no port to probe.
+  Deployment PublishAddress(const std::string& ip) {
+    Deployment deployment = LoadDeployment(directory_);
+    deployment.host_ips.push_back(ip);
+    deployment.local_host_index = 1;
+    deployment.has_unpublished_address = true;
+    EtcdGateway gateway(ListEtcdAddresses(deployment), directory_.GetCredentialsDirectory(), 30s);
+    SynchronizeDeployment(directory_, LoadClusterConfig(directory_), gateway, deployment);
+    return deployment;
+  }
+
   TemporaryCluster cluster_{MakeConfig(), {.executable = kProgram}};
   const StateDirectory& directory_ = cluster_.GetStateDirectory();
   NodeProbe probe_{directory_};
@@ -257,28 +268,41 @@ TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
 }
 
 TEST_F(ClusterTest, ReplacedHostCannotWriteUntilItsAddressIsPublishedAgain) {
-  const ClusterConfig config = LoadClusterConfig(directory_);
-  // A second host without processes, whose predecessors thus have no port to probe.
-  const auto publish_address = [&](const std::string& ip) {
-    Deployment deployment = LoadDeployment(directory_);
-    deployment.host_ips.push_back(ip);
-    deployment.local_host_index = 1;
-    deployment.has_unpublished_address = true;
-    EtcdGateway gateway(ListEtcdAddresses(deployment), directory_.GetCredentialsDirectory(), 30s);
-    SynchronizeDeployment(directory_, config, gateway, deployment);
-    return deployment;
-  };
   const auto write_as = [&](const Deployment& deployment) {
     etcd_.SetDeployment(deployment);
     return RunTransaction({.condition = KeyValue{"test/absent"}, .puts = {{"test/a", {1}}}}).status;
   };
-  const Deployment first = publish_address("127.0.0.2");
+  const Deployment first = PublishAddress("127.0.0.2");
   EXPECT_EQ(write_as(first), StoreStatus::kApplied);
-  const Deployment spare = publish_address("127.0.0.3");
+  const Deployment spare = PublishAddress("127.0.0.3");
   EXPECT_EQ(write_as(first), StoreStatus::kConditionFailed);
   EXPECT_EQ(write_as(spare), StoreStatus::kApplied);
-  EXPECT_EQ(write_as(publish_address("127.0.0.2")), StoreStatus::kApplied);
+  EXPECT_EQ(write_as(PublishAddress("127.0.0.2")), StoreStatus::kApplied);
   EXPECT_EQ(write_as(spare), StoreStatus::kConditionFailed);
+}
+
+TEST_F(ClusterTest, WritesFailOnceAMembersHostIsReplaced) {
+  Deployment writer = PublishAddress("127.0.0.2");
+  const HostAddress member = writer.GetHostAddress(1);
+  writer.local_host_index = 0;
+  etcd_.SetDeployment(writer);
+  const auto write_with = [&](std::vector<HostAddress> member_hosts, std::uint8_t value) {
+    return RunTransaction({.condition = KeyValue{"test/absent"},
+                           .puts = {{"test/a", {value}}},
+                           .reads = {{"test/a"}},
+                           .member_hosts = std::move(member_hosts)});
+  };
+  EXPECT_EQ(write_with({member}, 1).status, StoreStatus::kApplied);
+  const HostAddress spare = PublishAddress("127.0.0.3").GetHostAddress(1);
+  // Without `member_hosts`, the write belongs to the previous epoch.
+  for (const StoreResponse& response : {write_with({}, 2), write_with({member}, 3)}) {
+    EXPECT_EQ(response.status, StoreStatus::kConditionFailed);
+    EXPECT_EQ(response.replaced_hosts, std::vector{member});
+    EXPECT_EQ(response.values.at(0).value, Bytes{1});
+  }
+  EXPECT_EQ(write_with({spare}, 4).status, StoreStatus::kApplied);
+  std::ignore = PublishAddress("127.0.0.4");
+  EXPECT_EQ(write_with({}, 5).replaced_hosts, std::vector{spare});
 }
 
 TEST_F(ClusterTest, EtcdKeepsDataThroughPausedAndWipedMembers) {

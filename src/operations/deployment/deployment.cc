@@ -27,6 +27,13 @@ std::string Deployment::GetDnsName(int host_index) const {
   return found == dns_names.end() ? "" : found->second;
 }
 
+HostAddress Deployment::GetHostAddress(int host_index) const {
+  const bool is_published = host_generations.contains(host_index) &&
+                            (host_index != local_host_index || !has_unpublished_address);
+  return {static_cast<std::uint32_t>(host_index), host_ips.at(host_index),
+          is_published ? host_generations.at(host_index) : 0};
+}
+
 void Deployment::SetAddress(int host_index, const std::string& ip, const std::string& dns_name) {
   host_ips.at(host_index) = ip;
   dns_names.erase(host_index);

@@ -11,6 +11,7 @@
 #include "base/machine_set.h"
 #include "io/state_directory.h"
 #include "io/tcp_socket.h"
+#include "protocol/host_address.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -67,6 +68,8 @@ struct Deployment {
   [[nodiscard]] const std::string& GetLocalIp() const { return host_ips.at(local_host_index); }
   // Returns an empty string for a host with a literal address.
   [[nodiscard]] std::string GetDnsName(int host_index) const;
+  // An unpublished address has generation 0.
+  [[nodiscard]] HostAddress GetHostAddress(int host_index) const;
   void SetAddress(int host_index, const std::string& ip, const std::string& dns_name);
   [[nodiscard]] std::vector<std::string> ListEtcdIps() const;
   // Returns this host's address if it has a member, and otherwise none.

@@ -5,11 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
-#include "control/commit/fence_keys.h"
 #include "io/clock.h"
 #include "operations/deployment/credentials.h"
 #include "operations/etcd/etcd_log_header.h"
 #include "operations/etcd/etcd_membership.h"
+#include "operations/etcd/etcd_protobuf.h"
+#include "operations/etcd/host_records.h"
 #include "operations/etcd/predecessor_probe.h"
 #include "operations/etcd/settings_record.h"
 #include "operations/etcd/value_checksum.h"
@@ -19,34 +20,13 @@ namespace {
 
 using nlohmann::json;
 
-constexpr const char* kPrefix = "deployment/";
-constexpr const char* kVersionKey = "deployment/version";
-constexpr const char* kFirstAddressesKey = "deployment/first_addresses";
 constexpr const char* kMembersKey = "deployment/members";
-
-struct HostRecord {
-  std::uint64_t generation = 0;  // 0 if the record is absent.
-  std::string ip;
-  std::string dns_name;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, generation, ip, dns_name)
-
-// The addresses of all hosts, as the first one to reach etcd knew them. They stand for the hosts
-// without a record. If each host wrote one, each would also read all the others many times, which
-// overloads etcd at 1,000 hosts; see journal/many-hosts.md.
-struct FirstAddressesRecord {
-  std::vector<std::string> ips;  // Empty if the record is absent.
-  std::vector<std::string> dns_names;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FirstAddressesRecord, ips, dns_names)
 
 struct EtcdHostsRecord {
   std::uint64_t generation = 0;
   std::array<int, kEtcdMemberCount> host_indexes{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdHostsRecord, generation, host_indexes)
-
-std::string MakeHostKey(int host_index) { return fmt::format("{}host/{}", kPrefix, host_index); }
 
 // The clock keeps generations from repeating after etcd has lost its latest records.
 std::uint64_t MakeNextGeneration(std::uint64_t generation) {
@@ -59,7 +39,7 @@ class DeploymentRecords {
   // Throws InvalidArgument if `deployment` has had the records of another etcd cluster.
   DeploymentRecords(EtcdGateway& gateway, const Deployment& deployment)
       : gateway_(gateway),
-        entries_(gateway.ReadRecords(kPrefix)),
+        entries_(gateway.ReadRecords(kDeploymentPrefix)),
         first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {
     Require(
         deployment.etcd_cluster_id.empty() || deployment.etcd_cluster_id == gateway.GetClusterId(),
@@ -70,32 +50,16 @@ class DeploymentRecords {
 
   template <typename Record>
   [[nodiscard]] Record Get(const std::string& key) {
-    const std::string& value = entries_[key].value;
-    return value.empty() ? Record{} : json::parse(value).get<Record>();
+    return ParseRecord<Record>(entries_[key].value);
   }
   [[nodiscard]] bool HasFirstAddresses() const { return !first_addresses_.ips.empty(); }
-  // A first address has generation 1.
   [[nodiscard]] HostRecord GetHostRecord(int host) {
-    auto record = Get<HostRecord>(MakeHostKey(host));
-    if (record.generation != 0 || host >= std::ssize(first_addresses_.ips)) return record;
-    return {1, first_addresses_.ips[host], first_addresses_.dns_names.at(host)};
+    return first_addresses_.ResolveRecord(host, Get<HostRecord>(MakeHostRecordKey(host)));
   }
   // Returns false if the record has changed since the read.
   bool Replace(const std::string& key, const json& record) {
-    return gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kVersionKey, ""}},
+    return gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kDeploymentVersionKey, ""}},
                               {{key, entries_[key].revision}});
-  }
-  // Replaces the record of `host`, and fences its previous address in the same transaction.
-  // Returns false if the record has changed since the read.
-  bool ReplaceHostRecord(int host, const HostRecord& record) {
-    const std::string key = MakeHostKey(host);
-    std::map<std::string, std::string> values{{key, EncodeJsonRecord(key, record)},
-                                              {kVersionKey, ""}};
-    if (const std::string ip = GetHostRecord(host).ip; !ip.empty() && ip != record.ip) {
-      values[MakeFenceKey(host, ip)] = "";
-    }
-    return gateway_.WriteKeys(values, {{key, entries_[key].revision}},
-                              {MakeFenceKey(host, record.ip)});
   }
   [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
     return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
@@ -108,20 +72,6 @@ class DeploymentRecords {
     for (const auto& [key, entry] : entries_) {
       if (VerifyJsonRecord(key, entry.value) == RecordIntegrity::kUnverified)
         Replace(key, json::parse(entry.value));
-    }
-  }
-  // Releases before 0.4.0 fenced no address. Of those that a host has left, etcd has only the
-  // first.
-  void AddMissingFences() {
-    for (int host = 0; host < std::ssize(first_addresses_.ips); ++host) {
-      const std::string& ip = first_addresses_.ips[host];
-      const std::string key = MakeHostKey(host);
-      const std::string fence_key = MakeFenceKey(host, ip);
-      // A corrupt record without a checksum would fence the host's current address.
-      if (GetHostRecord(host).ip != ip && !entries_.contains(fence_key) &&
-          VerifyJsonRecord(key, entries_[key].value) == RecordIntegrity::kVerified) {
-        gateway_.WriteKeys({{fence_key, ""}}, {{key, entries_[key].revision}});
-      }
     }
   }
 
@@ -192,8 +142,8 @@ bool RepairCorruptRecords(DeploymentRecords& records, Deployment& deployment) {
                     EtcdHostsRecord{deployment.etcd_generation, deployment.etcd_host_indexes});
   }
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
-    if (!needs_repair(MakeHostKey(host))) continue;
-    records.Replace(MakeHostKey(host),
+    if (!needs_repair(MakeHostRecordKey(host))) continue;
+    records.Replace(MakeHostRecordKey(host),
                     HostRecord{deployment.host_generations[host], deployment.host_ips[host],
                                deployment.GetDnsName(host)});
   }
@@ -262,21 +212,22 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
     if (generation == 0 && deployment.has_unpublished_address &&
         !gateway.ReadKeys(kRecoveredDeploymentKey).empty()) {
       record.generation = MakeNextGeneration(record.generation);
-      if (!records.ReplaceHostRecord(host, record)) return false;
+      if (!records.Replace(MakeHostRecordKey(host), record)) return false;
     }
     generation = record.generation;
     deployment.has_unpublished_address = false;
     return true;
   }
-  records.ReplaceHostRecord(host, {MakeNextGeneration(std::max(generation, record.generation)),
-                                   deployment.GetLocalIp(), deployment.GetDnsName(host)});
+  records.Replace(MakeHostRecordKey(host),
+                  HostRecord{MakeNextGeneration(std::max(generation, record.generation)),
+                             deployment.GetLocalIp(), deployment.GetDnsName(host)});
   return false;
 }
 
 }  // namespace
 
 std::string ReadDeploymentVersion(EtcdGateway& gateway) {
-  return gateway.ReadKeys(kVersionKey)[kVersionKey].revision;
+  return gateway.ReadKeys(kDeploymentVersionKey)[kDeploymentVersionKey].revision;
 }
 
 ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
@@ -308,7 +259,6 @@ void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterC
       PublishFirstAddresses(records, deployment);
       continue;
     }
-    records.AddMissingFences();
     const bool has_member_data = !ListLocalMembersWithData(state_directory, deployment).empty();
     ApplyRecords(records, deployment);
     // A new directory only assumes the hosts of the members, and the default has changed once.

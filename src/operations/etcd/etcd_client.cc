@@ -5,7 +5,6 @@
 #include <sys/timerfd.h>
 
 #include "base/check.h"
-#include "control/commit/fence_keys.h"
 #include "control/commit/log_format.h"
 #include "io/clock.h"
 #include "io/unix_socket.h"
@@ -47,6 +46,7 @@ EtcdClient::EtcdClient(Deployment deployment, StateDirectory state_directory)
       timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd")) {
   WatchDescriptor(epoll_, timer_, kTimerIndex);
   unanswered_times_.fill(kNever);
+  fence_.SetDeployment(deployment_);
   for (int member = kEtcdMemberCount - 1; member >= 0; --member) {
     if (deployment_.IsLocalEtcdMember(member)) preferred_member_ = member;
   }
@@ -66,14 +66,13 @@ void EtcdClient::SetDeployment(Deployment deployment) {
     }
   }
   deployment_ = std::move(deployment);
+  fence_.SetDeployment(deployment_);
   UpdateTimer();
 }
 
 void EtcdClient::SendRequest(const StoreRequest& request) {
-  if (!request.member_hosts.empty()) member_hosts_.clear();
-  for (const HostAddress& host : request.member_hosts)
-    member_hosts_[MakeFenceKey(static_cast<int>(host.host_index), host.ip)] = host;
-  StartTransaction({request.request_id, EncodeRequest(request)});
+  if (!request.member_hosts.empty()) fence_.SetMemberHosts(request.member_hosts);
+  StartTransaction({request.request_id, EncodeRequest(request), fence_.GetRecordCheck()});
   UpdateTimer();
 }
 
@@ -84,13 +83,7 @@ std::string EtcdClient::EncodeRequest(StoreRequest request) const {
   }
   for (KeyValue& put : request.puts) put.value = AppendChecksum(put.key, std::move(put.value));
   request.reads.push_back({kHeadKey});
-  std::set<std::string> fence_keys;
-  if (deployment_.host_ips.size() > 1) {
-    fence_keys.insert(MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp()));
-    for (const HostAddress& host : request.member_hosts)
-      fence_keys.insert(MakeFenceKey(static_cast<int>(host.host_index), host.ip));
-  }
-  return EncodeEtcdTransaction(request, fence_keys);
+  return EncodeEtcdTransaction(request, fence_.GetRecordCheck());
 }
 
 std::vector<StoreResponse> EtcdClient::TakeResponses() {
@@ -184,7 +177,7 @@ void EtcdClient::HandleResponses(int index) {
       if (transaction.empty()) {
         HandleMemberStatus(index, response.message);
       } else {
-        HandleTransactionResult(index, transaction.mapped().request_id, response.message);
+        HandleTransactionResult(index, transaction.mapped(), response.message);
         unanswered_times_[index] = kNever;
         if (leader_term_ == 0) preferred_member_ = index;
       }
@@ -201,7 +194,7 @@ void EtcdClient::HandleResponses(int index) {
   }
 }
 
-void EtcdClient::HandleTransactionResult(int index, std::uint64_t request_id,
+void EtcdClient::HandleTransactionResult(int index, const Transaction& transaction,
                                          std::string_view message) {
   EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
   raft_term_ = std::max(raft_term_, result.raft_term);
@@ -212,27 +205,15 @@ void EtcdClient::HandleTransactionResult(int index, std::uint64_t request_id,
         head_without_checksum_ = entry.value;
       }
     }
+    if (transaction.record_check) fence_.HandleResult(*transaction.record_check, result);
   } catch (const CorruptData&) {
     if (ReadClock() >= distrust_end_times_[index]) next_warning_time_ = {};
     distrust_end_times_[index] = ReadClock() + kDistrustTime;
     throw;
   }
   if (!values.empty() && values.back().key == kHeadKey) values.pop_back();
-  if (result.response.status == StoreStatus::kConditionFailed) LogFencedHosts(values);
-  result.response.request_id = request_id;
+  result.response.request_id = transaction.request_id;
   responses_.push_back(std::move(result.response));
-}
-
-void EtcdClient::LogFencedHosts(const std::vector<KeyValue>& values) {
-  for (const KeyValue& entry : values) {
-    if (!member_hosts_.contains(entry.key) || !logged_fence_keys_.insert(entry.key).second)
-      continue;
-    const HostAddress& host = member_hosts_.at(entry.key);
-    spdlog::warn(
-        "host {} at {} cannot be a member while etcd records another address for it; see that "
-        "host's log",
-        deployment_.GetHostName(static_cast<int>(host.host_index)), host.ip);
-  }
 }
 
 void EtcdClient::HandleMemberStatus(int index, std::string_view message) {

@@ -3,12 +3,12 @@
 #include <array>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "io/file_descriptor.h"
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/etcd_space_reclaimer.h"
+#include "operations/etcd/host_fence.h"
 #include "protocol/store_messages.h"
 
 namespace hulmesh {
@@ -27,8 +27,7 @@ class EtcdClient {
 
   // Takes the addresses after a member or its host has moved.
   void SetDeployment(Deployment deployment);
-  // Makes one attempt, which ends in exactly one response. Once a spare has replaced this host,
-  // each condition fails.
+  // Makes one attempt, which ends in exactly one response. HostFence extends its condition.
   void SendRequest(const StoreRequest& request);
   // Readable while TakeResponses has work to do.
   [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return epoll_; }
@@ -42,6 +41,7 @@ class EtcdClient {
   struct Transaction {
     std::uint64_t request_id = 0;
     std::string message;
+    std::optional<RecordCheck> record_check;
     Time start_time{};
     int unreachable_member_count = 0;
   };
@@ -64,8 +64,7 @@ class EtcdClient {
   [[nodiscard]] std::unique_ptr<ByteStream> Connect(int index) const;
   void Receive(int index);
   void HandleResponses(int index);
-  void HandleTransactionResult(int index, std::uint64_t request_id, std::string_view message);
-  void LogFencedHosts(const std::vector<KeyValue>& values);
+  void HandleTransactionResult(int index, const Transaction& transaction, std::string_view message);
   void HandleMemberStatus(int index, std::string_view message);
   void CloseConnection(int index, std::string_view reason);
   void ReportFailure(int index, std::string_view reason);
@@ -86,8 +85,7 @@ class EtcdClient {
   // Per member: until then it is not preferred as the leader, because it returned a corrupt value.
   std::array<Time, kEtcdMemberCount> distrust_end_times_{};
   Bytes head_without_checksum_;  // As last read from the data of an earlier release.
-  std::map<std::string, HostAddress> member_hosts_;  // Of the latest proposed epoch, by fence key.
-  std::set<std::string> logged_fence_keys_;
+  HostFence fence_;
   std::vector<StoreResponse> responses_;
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_call_id_ = 1;

@@ -20,10 +20,15 @@ enum TxnRequestField : std::uint8_t { kTxnCompare = 1, kTxnSuccess = 2, kTxnFail
 enum CompareField : std::uint8_t {
   kCompareTarget = 2,
   kCompareKey = 3,
+  kCompareVersion = 4,
   kCompareCreateRevision = 5,
   kCompareValue = 7,
 };
-enum CompareTarget : std::uint8_t { kTargetCreateRevision = 1, kTargetValue = 3 };
+enum CompareTarget : std::uint8_t {
+  kTargetVersion = 0,
+  kTargetCreateRevision = 1,
+  kTargetValue = 3
+};
 // Of RequestOp and ResponseOp.
 enum OperationField : std::uint8_t { kOperationRange = 1, kOperationPut = 2, kOperationDelete = 3 };
 enum PutField : std::uint8_t { kPutKey = 1, kPutValue = 2 };
@@ -37,7 +42,7 @@ enum ResponseField : std::uint8_t {
   kStatusLeader = 4,
 };
 enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRaftTerm = 4 };
-enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryValue = 5 };
+enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryVersion = 4, kEntryValue = 5 };
 
 void WriteKey(pbf_writer& message, pbf_tag_type field, const std::string& key) {
   message.add_bytes(field, std::string(kEtcdKeyPrefix) + key);
@@ -67,6 +72,19 @@ void WriteCondition(pbf_writer& transaction, const KeyValue& condition) {
     compare.add_enum(kCompareTarget, kTargetValue);
     WriteValue(compare, kCompareValue, condition.value);
   }
+}
+
+void WriteRecordCheck(pbf_writer& transaction, const RecordCheck& check, bool has_condition) {
+  if (has_condition) {
+    pbf_writer compare(transaction, kTxnCompare);
+    WriteKey(compare, kCompareKey, kDeploymentVersionKey);
+    compare.add_enum(kCompareTarget, kTargetVersion);
+    compare.add_int64(kCompareVersion, check.version);
+  }
+  KeyRange records{kDeploymentPrefix, kDeploymentPrefix};
+  ++records.end.back();
+  WriteRange(transaction, kTxnFailure, kOperationRange, records);
+  if (check.always_reads_records) WriteRange(transaction, kTxnSuccess, kOperationRange, records);
 }
 
 // Returns `read` of each occurrence of `field` in `message`.
@@ -111,13 +129,11 @@ std::string_view ReadHeader(std::string_view response) {
 }  // namespace
 
 std::string EncodeEtcdTransaction(const StoreRequest& request,
-                                  const std::set<std::string>& fence_keys) {
+                                  const std::optional<RecordCheck>& record_check) {
   std::string message;
   pbf_writer transaction(message);
-  if (request.condition) {
-    WriteCondition(transaction, *request.condition);
-    for (const std::string& key : fence_keys) WriteCondition(transaction, {key});
-  }
+  if (request.condition) WriteCondition(transaction, *request.condition);
+  if (record_check) WriteRecordCheck(transaction, *record_check, request.condition.has_value());
   for (const KeyValue& entry : request.puts) {
     pbf_writer operation(transaction, kTxnSuccess);
     pbf_writer put(operation, kOperationPut);
@@ -149,8 +165,11 @@ EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
       const std::string_view value = ReadString(entry, kEntryValue);
       Require<CorruptData>(key.starts_with(kEtcdKeyPrefix),
                            "the response has a key without prefix={}", kEtcdKeyPrefix);
-      result.response.values.push_back(
-          {std::string(key.substr(kEtcdKeyPrefix.size())), Bytes(value.begin(), value.end())});
+      const std::string name(key.substr(kEtcdKeyPrefix.size()));
+      if (name == kDeploymentVersionKey)
+        result.record_version = static_cast<std::int64_t>(ReadInteger(entry, kEntryVersion));
+      (name.starts_with(kDeploymentPrefix) ? result.records : result.response.values)
+          .push_back({name, Bytes(value.begin(), value.end())});
     }
   }
   return result;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,9 +14,21 @@ inline constexpr std::string_view kEtcdTransactionMethod = "/etcdserverpb.KV/Txn
 // Its request is the empty message.
 inline constexpr std::string_view kEtcdStatusMethod = "/etcdserverpb.Maintenance/Status";
 
+// The keys of deployment_records.h. Each write of one also writes kDeploymentVersionKey.
+inline constexpr const char* kDeploymentPrefix = "deployment/";
+inline constexpr const char* kDeploymentVersionKey = "deployment/version";
+
+// Extends a transaction's condition, and reads the deployment's records if that fails.
+struct RecordCheck {
+  std::int64_t version = 0;  // The required number of writes of kDeploymentVersionKey.
+  bool always_reads_records = false;
+};
+
 struct EtcdTransactionResult {
   StoreResponse response;  // Without `request_id`.
   std::uint64_t raft_term = 0;
+  std::vector<KeyValue> records;  // Those that a RecordCheck has read.
+  std::int64_t record_version = 0;
 };
 
 struct EtcdMemberStatus {
@@ -24,9 +36,8 @@ struct EtcdMemberStatus {
   std::uint64_t raft_term = 0;
 };
 
-// A request with a condition also fails while one of `fence_keys` exists.
 [[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request,
-                                                const std::set<std::string>& fence_keys);
+                                                const std::optional<RecordCheck>& record_check);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
 [[nodiscard]] EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message);
 
