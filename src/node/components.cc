@@ -220,6 +220,15 @@ void StorageAdapter::SendStoreRequest(const StoreRequest& request) {
   node_.environment.SendStoreRequest(request);
 }
 
+void StorageAdapter::SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                                       ByteView message) {
+  node_.environment.SendDirectRequest(request_id, destination, message);
+}
+
+void StorageAdapter::SendDirectResponse(std::uint64_t request_id, ByteView message) {
+  node_.environment.SendDirectResponse(request_id, message);
+}
+
 void StorageAdapter::SortBackupHolders(int layer, std::span<MachineId> candidates) {
   node_.router->SortBackupHolders(layer, candidates);
 }

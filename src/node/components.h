@@ -55,6 +55,9 @@ class StorageAdapter final : public StorageHost {
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
   void SendStoreRequest(const StoreRequest& request) override;
+  void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                         ByteView message) override;
+  void SendDirectResponse(std::uint64_t request_id, ByteView message) override;
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override;
   void LogWarning(const std::string& message) override;
 

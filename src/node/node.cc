@@ -145,6 +145,18 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   }
 }
 
+void Node::HandleDirectRequest(std::uint64_t request_id, ByteView message, Time now) {
+  parts_->now = now;
+  parts_->has_control_input = true;
+  parts_->store->HandleDirectRequest(request_id, message);
+}
+
+void Node::HandleDirectResponse(std::uint64_t request_id, ByteView message, Time now) {
+  parts_->now = now;
+  parts_->has_control_input = true;
+  parts_->store->HandleDirectResponse(request_id, message);
+}
+
 void Node::HandleDiskEvent() { parts_->has_control_input = true; }
 
 bool Node::SendAdminMessage(MachineId destination, const AdminMessage& message) {

@@ -41,6 +41,12 @@ class NodeEnvironment {
   // Makes one attempt, which ends in exactly one HandleStoreResponse within a few seconds. The node
   // repeats slow requests, so several may be outstanding; a repetition should try another member.
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  // Sends `message` over the management network to Node::HandleDirectRequest of any other machine,
+  // which may get it more than once. Ends in exactly one HandleDirectResponse, also if that machine
+  // is dead or paused.
+  virtual void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                                 ByteView message) = 0;
+  virtual void SendDirectResponse(std::uint64_t request_id, ByteView message) = 0;
   // Returns the bytes that this process can still allocate and use.
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
   // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
@@ -119,6 +125,11 @@ class Node {
   void HandleClientClosed(ConnectionId connection, Time now);
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
+
+  // Leads to one SendDirectResponse with `request_id`, whether or not this machine is a member.
+  void HandleDirectRequest(std::uint64_t request_id, ByteView message, Time now);
+  // `message` is empty if the request has failed.
+  void HandleDirectResponse(std::uint64_t request_id, ByteView message, Time now);
 
   // Returns false unless both machines are members. A new epoch drops the message.
   bool SendAdminMessage(MachineId destination, const AdminMessage& message);

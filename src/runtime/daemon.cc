@@ -119,6 +119,13 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     }
     etcd_.SendRequest(request);
   }
+  void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                         ByteView message) override {
+    links_.GetDirectClient().SendRequest(request_id, destination, message, ReadClock());
+  }
+  void SendDirectResponse(std::uint64_t request_id, ByteView message) override {
+    links_.GetDirectServer().SendResponse(request_id, message, ReadClock());
+  }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
   Duration GetWallClockTime() override { return ReadWallClock(); }
   void Log(LogLevel level, std::string_view message) override {

@@ -138,7 +138,6 @@ def test_return_of_machines_after_a_crash_cuts_off_no_result():
         assert_fetchable(cluster, result, [0])
 
 
-@pytest.mark.xfail(reason="NW41: a branch without a copy takes over after 2 s", strict=False)
 def test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result(tmp_path):
     # Machine 0 has the leaves 1-3, of which machine 1 is preferred.
     edges_path = write_edges(tmp_path, "0 1", "0 2", "0 3")
@@ -154,14 +153,7 @@ def test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result(tmp_pat
         assert_fetchable(cluster, result, range(4))
 
 
-SEVEN_PARTS = pytest.mark.xfail(
-    reason="ST42: only two of seven equal parts must have a copy",
-    raises=hulmesh.ResultUnreachable,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("last_leaf", [5, 7, pytest.param(8, marks=SEVEN_PARTS)])
+@pytest.mark.parametrize("last_leaf", [5, 7, 8])
 def test_crash_of_a_host_beside_a_link_that_is_held_down_cuts_off_no_result(
     create_hosts, tmp_path, last_leaf
 ):
@@ -194,11 +186,6 @@ def test_crash_of_a_host_that_leaves_three_equal_parts_cuts_off_no_result(create
     assert_stored_on_serving_host(hosts, leaves, steps)
 
 
-@pytest.mark.xfail(
-    reason="ST42: none of three equal parts that a rack's crash leaves must have a copy",
-    raises=hulmesh.ResultUnreachable,
-    strict=True,
-)
 def test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result(create_hosts):
     options = {
         name: f"z={index} {'rack=2' if index % 2 else 'rack=1 etcd'}"

@@ -18,7 +18,6 @@ using namespace std::chrono_literals;
 // The kernel would repeat a lost SYN after 1 s and 3 s. Dialing anew sooner brings all links of a
 // host back together, so that it does not rejoin through a few of them.
 constexpr Duration kConnectTimeout = 300ms;
-constexpr Duration kHandshakeTimeout = 3s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 200ms;
 constexpr Duration kWarningInterval = 60s;
@@ -58,6 +57,12 @@ std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses, Addr
 }
 
 }  // namespace
+
+FileDescriptor ConnectToLocalNode(const TcpAddress& address, const ClusterConfig& config) {
+  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(address));
+  if (descriptor.IsOpen()) PrepareLocalLink(descriptor, config);
+  return descriptor;
+}
 
 // A socket accepts the greeting as soon as it is connected.
 Time LinkConnector::Attempt::GetDeadline() const {
@@ -124,7 +129,8 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     if (attempt->dialed_port) ScheduleRedial(*attempt->dialed_port, is_alive, attempt->start_time);
     if (is_alive) {
       connections.push_back({attempt->handshake.GetPort().value_or(0),
-                             attempt->handshake.GetSession(), std::move(attempt->socket)});
+                             attempt->handshake.GetSession(), std::move(attempt->socket),
+                             attempt->handshake.IsDirect()});
     }
     attempt = attempts_.erase(attempt);
   }
@@ -169,12 +175,11 @@ void LinkConnector::Dial(Port port, Time now) {
     StartAttempt(std::move(descriptor), port, now);
     return;
   }
-  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(addresses.remote));
+  FileDescriptor descriptor = ConnectToLocalNode(addresses.remote, config_);
   if (!descriptor.IsOpen()) {
     ScheduleRedial(port, /*has_succeeded=*/false, now);
     return;
   }
-  PrepareLocalLink(descriptor, config_);
   StartAttempt(std::move(descriptor), port, now);
 }
 

@@ -13,10 +13,18 @@
 
 namespace hulmesh {
 
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
+
+// Connects to the node of this host that has `address`. Returns a closed descriptor if none
+// listens. Throws IoError if another user's process does.
+[[nodiscard]] FileDescriptor ConnectToLocalNode(const TcpAddress& address,
+                                                const ClusterConfig& config);
+
 struct AuthenticatedConnection {
   Port port = 0;
   std::uint32_t session = 0;
   BufferedSocket socket;
+  bool is_direct = false;  // It belongs to no link, and is for the DirectServer.
 };
 
 enum class LinkDemand : std::uint8_t {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kMagic = 0x004853454D4C5548;  // "HULMESH".
 constexpr LinkId kProbeLink = std::numeric_limits<LinkId>::max();
+constexpr LinkId kDirectLink = kProbeLink - 1;
 
 // Every protocol version must keep this layout, so that a mismatch can be reported.
 struct Greeting {
@@ -34,6 +35,14 @@ LinkHandshake::LinkHandshake(const ClusterIdentity& identity, const Topology& to
       port_(dialed_port),
       is_dialer_(dialed_port.has_value()) {
   if (is_dialer_) SendGreeting();
+}
+
+LinkHandshake LinkHandshake::MakeDirectDialer(const ClusterIdentity& identity,
+                                              const Topology& topology, MachineId acceptor) {
+  LinkHandshake handshake(identity, topology, acceptor, std::nullopt);
+  handshake.is_dialer_ = handshake.is_direct_ = true;
+  handshake.SendGreeting();
+  return handshake;
 }
 
 std::size_t LinkHandshake::HandleBytes(ByteView bytes) {
@@ -65,11 +74,12 @@ std::uint64_t LinkHandshake::ComputeClusterId(const LinkKey& key) {
 }
 
 void LinkHandshake::SendGreeting() {
-  const Greeting greeting{.protocol_version = identity_->protocol_version,
-                          .link = MakeLinkId(machine_, port_.value_or(0)),
-                          .cluster_id = ComputeClusterId(identity_->keys[key_index_]),
-                          .link_digest = identity_->link_digests[port_.value_or(0)],
-                          .nonce = {DrawRandomBits(), DrawRandomBits()}};
+  const Greeting greeting{
+      .protocol_version = identity_->protocol_version,
+      .link = is_direct_ ? kDirectLink : MakeLinkId(machine_, port_.value_or(0)),
+      .cluster_id = ComputeClusterId(identity_->keys[key_index_]),
+      .link_digest = is_direct_ ? machine_ : identity_->link_digests[port_.value_or(0)],
+      .nonce = {DrawRandomBits(), DrawRandomBits()}};
   Writer(transcript_).Write(greeting);
   Writer(output_).Write(greeting);
 }
@@ -86,6 +96,7 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
   const bool is_known_link = greeting.link < static_cast<LinkId>(topology_->GetLinkIdCount());
   const Endpoint target = is_known_link ? topology_->GetEndpoint(greeting.link) : Endpoint{};
   if (!is_dialer_) {
+    is_direct_ = greeting.link == kDirectLink;
     if (target.machine == machine_ && IsDialedLink(*topology_, greeting.link)) port_ = target.port;
     for (std::size_t index = 0; index < identity_->keys.size(); ++index) {
       if (ComputeClusterId(identity_->keys[index]) == greeting.cluster_id) key_index_ = index;
@@ -102,14 +113,22 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
                  "the peer belongs to cluster {:016x}, and this node to cluster {:016x}: their "
                  "credentials differ",
                  greeting.cluster_id, ComputeClusterId(key));
-  Require<Error>(target.machine == machine_ && target.port == port_,
-                 "the peer is port {} of machine {}, which is not wired to this end in this node's "
-                 "topology",
-                 greeting.link % kPortCount, greeting.link / kPortCount);
-  Require<Error>(greeting.link_digest == identity_->link_digests[target.port],
-                 "machine {} was started with other cluster flags or another host file, or one of "
-                 "the two hosts has a new address that the other does not know yet",
-                 greeting.link / kPortCount);
+  if (is_direct_) {
+    Require<Error>(greeting.link == kDirectLink && greeting.link_digest == machine_,
+                   "the peer has a direct connection to machine {}, and this end to machine {}",
+                   greeting.link_digest, machine_);
+  } else {
+    Require<Error>(
+        target.machine == machine_ && target.port == port_,
+        "the peer is port {} of machine {}, which is not wired to this end in this node's "
+        "topology",
+        greeting.link % kPortCount, greeting.link / kPortCount);
+    Require<Error>(
+        greeting.link_digest == identity_->link_digests[target.port],
+        "machine {} was started with other cluster flags or another host file, or one of "
+        "the two hosts has a new address that the other does not know yet",
+        greeting.link / kPortCount);
+  }
   if (!is_dialer_) SendProof();
   stage_ = Stage::kProof;
 }

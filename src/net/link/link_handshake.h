@@ -24,12 +24,16 @@ struct ClusterIdentity {
 //   acceptor -> dialer   greeting (link and nonce), proof
 //   dialer -> acceptor   proof
 //
-// A proof is an HMAC, under the secret, of its role and both greetings.
+// A proof is an HMAC, under the secret, of its role and both greetings. The greetings of a direct
+// connection, which carries one request over the management network, name the acceptor instead of a
+// link.
 class LinkHandshake {
  public:
   // With a `dialed_port`, this end is the dialer. The references must outlive the object.
   LinkHandshake(const ClusterIdentity& identity, const Topology& topology, MachineId machine,
                 std::optional<Port> dialed_port);
+  [[nodiscard]] static LinkHandshake MakeDirectDialer(const ClusterIdentity& identity,
+                                                      const Topology& topology, MachineId acceptor);
 
   // Consumes whole messages of the handshake and returns their size. Throws Error with the reason
   // if the peer is rejected; the output should still be sent, so that the peer learns it too.
@@ -39,6 +43,7 @@ class LinkHandshake {
   [[nodiscard]] bool IsComplete() const { return stage_ == Stage::kComplete; }
   // Known to the acceptor after the greeting, and authenticated only once IsComplete.
   [[nodiscard]] std::optional<Port> GetPort() const { return port_; }
+  [[nodiscard]] bool IsDirect() const { return is_direct_; }
   // Nonzero and equal at both ends. Requires IsComplete.
   [[nodiscard]] std::uint32_t GetSession() const;
   // Returns the value by which a greeting names `key`.
@@ -60,9 +65,10 @@ class LinkHandshake {
 
   const ClusterIdentity* identity_;
   const Topology* topology_;
-  MachineId machine_;
+  MachineId machine_;  // In a direct connection, the acceptor.
   std::optional<Port> port_;
   bool is_dialer_;
+  bool is_direct_ = false;
   std::size_t key_index_ = 0;
   Stage stage_ = Stage::kGreeting;
   Bytes transcript_;  // The dialer's greeting, then the acceptor's.

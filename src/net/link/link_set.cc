@@ -34,9 +34,9 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
       machine_(machine),
       node_(node),
       addresses_(deployment.GetPortAddresses(config, machine)),
-      connector_(config, deployment,
-                 std::bind_front(LoadAcceptedLinkKeys, state_directory.GetCredentialsDirectory()),
-                 machine),
+      load_keys_(std::bind_front(LoadAcceptedLinkKeys, state_directory.GetCredentialsDirectory())),
+      connector_(config, deployment, load_keys_, machine),
+      direct_client_(config, deployment, load_keys_),
       cables_(config, deployment, machine),
       heartbeats_(addresses_, std::bind_front(&LinkSet::HandleHeartbeat, this)),
       stalls_(config.link_bytes_per_second, CountLinks(addresses_), ReadClock(),
@@ -50,6 +50,7 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
 void LinkSet::SetDeployment(const Deployment& deployment) {
   const PortAddresses addresses = deployment.GetPortAddresses(config_, machine_);
   connector_.SetAddresses(addresses);
+  direct_client_.SetDeployment(deployment);
   heartbeats_.SetRemoteAddresses(addresses);
 }
 
@@ -94,11 +95,14 @@ void LinkSet::SleepUntil(Time deadline) {
 void LinkSet::AddTo(PollSet& poll_set, bool expects_input) {
   for (Link& link : links_) link.AddTo(poll_set, expects_input);
   connector_.AddTo(poll_set);
+  direct_client_.AddTo(poll_set);
+  direct_server_.AddTo(poll_set);
   heartbeats_.AddTo(poll_set);
 }
 
 Time LinkSet::GetNextDeadline() const {
-  Time deadline = std::min(connector_.GetNextDeadline(GetDemands()), cables_.GetNextDeadline());
+  Time deadline = std::min({connector_.GetNextDeadline(GetDemands()), cables_.GetNextDeadline(),
+                            direct_client_.GetNextDeadline(), direct_server_.GetNextDeadline()});
   for (const Link& link : links_) deadline = std::min(deadline, link.GetNextDeadline(node_));
   return deadline;
 }
@@ -124,10 +128,21 @@ std::size_t LinkSet::Receive(const PollSet& poll_set) {
   std::size_t received_bytes = 0;
   for (Link& link : links_) received_bytes += link.Receive(poll_set, node_);
   for (auto& connection : connector_.HandleEvents(poll_set, GetDemands(), ReadClock())) {
-    Link& link = links_[connection.port];
-    link.Attach(std::move(connection), node_, ReadClock());
+    if (connection.is_direct) {
+      direct_server_.AddConnection(std::move(connection.socket), ReadClock());
+    } else {
+      Link& link = links_[connection.port];
+      link.Attach(std::move(connection), node_, ReadClock());
+    }
   }
-  cables_.Poll(GetDemands(), ReadClock());
+  const Time now = ReadClock();
+  direct_server_.HandleEvents(poll_set, now, [this](std::uint64_t request_id, ByteView message) {
+    node_.HandleDirectRequest(request_id, message, ReadClock());
+  });
+  direct_client_.HandleEvents(poll_set, now, [this](std::uint64_t request_id, ByteView message) {
+    node_.HandleDirectResponse(request_id, message, ReadClock());
+  });
+  cables_.Poll(GetDemands(), now);
   heartbeats_.Receive(poll_set);
   return received_bytes;
 }

@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "net/link/cable_checker.h"
+#include "net/link/direct_client.h"
+#include "net/link/direct_server.h"
 #include "net/link/heartbeat_channel.h"
 #include "net/link/link.h"
 #include "net/link/stall_monitor.h"
@@ -27,6 +29,10 @@ class LinkSet {
   void RequestReset(Port port) { links_[port].RequestReset(); }
   void StartMeasurement(Duration duration);
   [[nodiscard]] std::array<PortReport, kPortCount> MakeReports() const;
+
+  // For the requests that bypass the links. Receive passes their input to the node.
+  [[nodiscard]] DirectClient& GetDirectClient() { return direct_client_; }
+  [[nodiscard]] DirectServer& GetDirectServer() { return direct_server_; }
 
   // Ignores all connections until `deadline`, or until a neighbor's wake-up.
   void SleepUntil(Time deadline);
@@ -65,7 +71,10 @@ class LinkSet {
   const MachineId machine_;
   Node& node_;
   const PortAddresses addresses_;
+  const LinkConnector::KeyLoader load_keys_;
   LinkConnector connector_;
+  DirectClient direct_client_;
+  DirectServer direct_server_;
   CableChecker cables_;
   std::deque<Link> links_;
   HeartbeatChannel heartbeats_;

@@ -13,7 +13,8 @@ ClientRequestService::ClientRequestService(const Dependencies& dependencies)
       host_(dependencies.host),
       peers_(dependencies.peers),
       transfer_(dependencies.transfer),
-      archive_(dependencies.archive) {}
+      archive_(dependencies.archive),
+      locator_(dependencies.locator) {}
 
 template <typename Function>
 auto ClientRequestService::BindTask(const Task& task, Function function) {
@@ -67,6 +68,7 @@ void ClientRequestService::HandleConnectionClosed(ConnectionId connection) {
   std::erase_if(tasks_, [&](const auto& entry) {
     if (entry.second.connection != connection) return false;
     transfer_.CancelDownload(entry.second.download_id);
+    locator_.CancelSearch(entry.second.search_id);
     return true;
   });
 }
@@ -110,7 +112,8 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
 }
 
 // One round of all members finds a copy, unless a repair and the removal of a surplus copy move it
-// meanwhile. The tracker then knows the new holder, so it is asked last.
+// meanwhile. The tracker then knows the new holder, so it is asked last, also after the
+// non-members.
 void ClientRequestService::ContinueFetch(Task& task) {
   if (!task.untried_holders.empty() && !task.is_released) {
     const MachineId holder = task.untried_holders.back();
@@ -133,6 +136,7 @@ void ClientRequestService::ContinueFetch(Task& task) {
   if (!std::exchange(task.has_asked_all_members, true)) {
     return LocateCopies(task, peers_.GetMembers());
   }
+  if (!task.non_members_without_copy) return SearchNonMembers(task);
   if (!std::exchange(task.has_asked_tracker_last, true)) {
     return LocateCopies(task, std::array{peers_.GetTracker(task.result.rank)});
   }
@@ -140,10 +144,27 @@ void ClientRequestService::ContinueFetch(Task& task) {
   if (step < registry_.format1_step_count && task.is_received) {
     return FailFetch(task, FetchStatus::kExpired);
   }
-  ReportMissingResult(task);
+  ReportMissingResult(task, *task.non_members_without_copy);
 }
 
-void ClientRequestService::DownloadCopy(Task& task, MachineId holder) {
+void ClientRequestService::SearchNonMembers(Task& task) {
+  const auto handle_result = [this](Task& task, const NonMemberLocator::SearchResult& result) {
+    const NonMemberLocator::Location& location = result.locations.front();
+    if (location.holder != kNoMachine) {
+      task.tried_non_members.Insert(location.holder);
+      return DownloadCopy(task, location.holder, location.key);
+    }
+    task.is_received |= location.is_received;
+    task.non_members_without_copy = result.machines_without_copy;
+    ContinueFetch(task);
+  };
+  task.search_id = locator_.StartSearch(
+      {&task.result, 1}, locator_.ListPossibleHolders(task.result.step) - task.tried_non_members,
+      BindTask(task, handle_result));
+}
+
+void ClientRequestService::DownloadCopy(Task& task, MachineId holder,
+                                        const std::optional<CopyKey>& direct_key) {
   const auto send_row = [this](Task& task, const Seal& seal, const StoredRow& row) {
     const auto result = DecodeStoredRow(row, config_.GetResultRowBytes(), row_buffer_);
     Require<CorruptData>(result.has_value(), "a downloaded row of step={} is corrupt",
@@ -157,7 +178,7 @@ void ClientRequestService::DownloadCopy(Task& task, MachineId holder) {
   };
   task.download_id =
       transfer_.StartDownload({task.result, holder, task.timeout_count, BindTask(task, send_row),
-                               BindTask(task, end_download), task.connection});
+                               BindTask(task, end_download), task.connection, direct_key});
 }
 
 void ClientRequestService::EndDownload(Task& task, MachineId holder, DownloadStatus status,
@@ -211,14 +232,10 @@ void ClientRequestService::FailFetch(Task& task, FetchStatus status) {
   FinishTask(task, FetchReply{.status = status});
 }
 
-void ClientRequestService::ReportMissingResult(Task& task) {
+void ClientRequestService::ReportMissingResult(Task& task,
+                                               const MachineSet& non_members_without_copy) {
   FetchReply reply;
-  for (const MachineId machine :
-       (MachineSet::MakeFull(config_.GetMachineCount()) - peers_.GetMemberSet()).ToVector()) {
-    if (registry_.results.WasMemberSince(machine, task.result.step)) {
-      reply.absent_machines.Insert(machine);
-    }
-  }
+  reply.absent_machines = locator_.ListPossibleHolders(task.result.step) - non_members_without_copy;
   reply.status = reply.absent_machines.IsEmpty() ? FetchStatus::kLost : FetchStatus::kUnreachable;
   // The receipt or the release that explains why no copy is left may have been forgotten.
   if (reply.status == FetchStatus::kLost && !task.is_tracked &&

@@ -5,6 +5,7 @@
 
 #include "storage/replication/archive_client.h"
 #include "storage/replication/copy_transfer.h"
+#include "storage/replication/non_member_locator.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -22,6 +23,7 @@ class ClientRequestService {
     StorePeers& peers;
     CopyTransfer& transfer;
     ArchiveClient& archive;
+    NonMemberLocator& locator;
   };
 
   explicit ClientRequestService(const Dependencies& dependencies);
@@ -54,6 +56,9 @@ class ClientRequestService {
     bool is_released = false;
     bool has_asked_all_members = false;
     bool has_asked_tracker_last = false;  // After all members, and after the latest download.
+    std::uint64_t search_id = 0;
+    MachineSet tried_non_members;
+    std::optional<MachineSet> non_members_without_copy;  // Set once a search has found no holder.
     std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.
     // For a list.
     std::map<StepId, StoredStep> steps;
@@ -76,11 +81,12 @@ class ClientRequestService {
   void StartTask(Task& task, const FetchRequest& request);
   void LocateCopies(Task& task, std::span<const MachineId> machines);
   void ContinueFetch(Task& task);
-  void DownloadCopy(Task& task, MachineId holder);
+  void SearchNonMembers(Task& task);
+  void DownloadCopy(Task& task, MachineId holder, const std::optional<CopyKey>& direct_key = {});
   void EndDownload(Task& task, MachineId holder, DownloadStatus status, const Seal* seal);
   void LookUpOutcome(Task& task);
   void FailFetch(Task& task, FetchStatus status);
-  void ReportMissingResult(Task& task);
+  void ReportMissingResult(Task& task, const MachineSet& non_members_without_copy);
   void StartTask(Task& task, const ReleaseRequest& request);
   void StartTask(Task& task, const ListResultsRequest& request);
 
@@ -91,6 +97,7 @@ class ClientRequestService {
   StorePeers& peers_;
   CopyTransfer& transfer_;
   ArchiveClient& archive_;
+  NonMemberLocator& locator_;
   bool is_active_ = false;
   TaskId task_id_ = 0;
   std::map<TaskId, Task> tasks_;

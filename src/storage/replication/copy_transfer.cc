@@ -20,6 +20,12 @@ constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
 
 }  // namespace
 
+void CopyTransfer::Download::AddRow(const Seal& seal, const StoredRow& row) {
+  ++row_count;
+  digest += row.hash;
+  request.handle_row(seal, row);
+}
+
 void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
   min_window_duration = std::min(min_window_duration, window_duration);
   const bool is_latency_bound =
@@ -38,7 +44,8 @@ void CopyTransfer::BeginEpoch() {
   download_ids.reserve(downloads_.size());
   for (const auto& [id, download] : downloads_) download_ids.push_back(id);
   for (const std::uint64_t id : download_ids) {
-    if (peers_.IsMember(downloads_.at(id).request.holder)) {
+    const DownloadRequest& request = downloads_.at(id).request;
+    if (request.direct_key || peers_.IsMember(request.holder)) {
       RequestWindow(id);
     } else {
       EndDownload(id, DownloadStatus::kInterrupted);
@@ -97,10 +104,7 @@ void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
   // The chunk before it may have been lost at the end of an epoch.
   if (download.has_order_changed || chunk.row_index != download.row_count) return;
   for (Reader reader(chunk.rows); !reader.GetRemainingBytes().empty();) {
-    const auto row = reader.Take<StoredRow>();
-    ++download.row_count;
-    download.digest += row.hash;
-    download.request.handle_row(chunk.seal, row);
+    download.AddRow(chunk.seal, reader.Take<StoredRow>());
   }
 }
 
@@ -170,11 +174,34 @@ void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   }
   download.pause_time = kNever;
   download.request_time = now_;
+  if (request.direct_key) {
+    return peers_.SendDirectQuery(
+        request.holder, DirectReadQuery{*request.direct_key, download.row_count},
+        std::bind_front(&CopyTransfer::HandleDirectWindow, this, download_id));
+  }
   peers_.SendRequest(
       request.holder,
       ReadRequest{download_id, request.id, download.row_count, request.timeout_count,
                   download.window_exponent},
       std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
+}
+
+void CopyTransfer::HandleDirectWindow(std::uint64_t download_id,
+                                      const std::optional<DirectReadQuery::Reply>& reply) {
+  const auto found = downloads_.find(download_id);
+  if (found == downloads_.end()) return;
+  Download& download = found->second;
+  if (!reply || !reply->record || !download.request.direct_key.value().Matches(*reply->record)) {
+    return EndDownload(download_id, DownloadStatus::kMissing);
+  }
+  if (download.order_id.value_or(reply->order_id) != reply->order_id) {
+    return EndDownload(download_id, DownloadStatus::kInterrupted);
+  }
+  download.order_id = reply->order_id;
+  const Seal& seal = reply->record->seal;
+  const std::uint32_t first_index = download.row_count;
+  for (const StoredRow& row : reply->rows) download.AddRow(seal, row);
+  HandleWindowEnd(download_id, first_index, {.seal = seal, .end_row_index = download.row_count});
 }
 
 void CopyTransfer::HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,

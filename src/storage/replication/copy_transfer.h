@@ -22,7 +22,7 @@ inline constexpr std::uint8_t kMaxTimeoutCount = 10;
 
 enum class DownloadStatus : std::uint8_t {
   kComplete,
-  kMissing,      // The holder has no intact copy.
+  kMissing,      // The holder has no intact copy, or has not answered a direct request.
   kDiskSlow,     // The holder's disk has not read a window in time.
   kInterrupted,  // The holder is no longer a member, or has the rows in another order now.
 };
@@ -40,6 +40,8 @@ class CopyTransfer {
     std::function<void(DownloadStatus, const Seal*)> handle_end;
     // The next window waits while this client connection has much unread output.
     std::optional<ConnectionId> connection;
+    // Set to read over the management network, where `holder` need not be a member.
+    std::optional<CopyKey> direct_key;
   };
 
   CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
@@ -75,6 +77,7 @@ class CopyTransfer {
     Time request_time{};
     Duration min_window_duration = kNever;
 
+    void AddRow(const Seal& seal, const StoredRow& row);
     // Doubles the window while its duration is mostly latency, and otherwise halves it.
     void ResizeWindow(Duration window_duration);
   };
@@ -89,6 +92,8 @@ class CopyTransfer {
   // Reads complete in order, so all of them wait for the oldest.
   [[nodiscard]] Time GetReadDeadline(Duration timeout) const;
   void RequestWindow(std::uint64_t download_id);
+  void HandleDirectWindow(std::uint64_t download_id,
+                          const std::optional<DirectReadQuery::Reply>& reply);
   void HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,
                        const ReadRequest::Reply& reply);
   void EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal = nullptr);

@@ -71,16 +71,25 @@ void RepairTarget::ContinueRepair(ResultId id) {
   Repair& repair = repairs_.at(id);
   std::vector<MachineId>& holders = repair.request.holders;
   std::erase_if(holders, [&](MachineId holder) { return !peers_.IsMember(holder); });
+  std::optional<DirectSource>& direct_source = repair.request.direct_source;
   if (catalog_.FindCopy(id)) {
     AwaitSync({id, repair.address, ScaleTimeout(kDiskTimeout, repair.request.timeout_count)});
-  } else if (!repair.refusal && !holders.empty()) {
+  } else if (!repair.refusal && (!holders.empty() || direct_source)) {
     const auto store_row = [this, &repair](const Seal& seal, const StoredRow& row) {
       OpenCopy(repair, seal);
       if (!repair.refusal && !store_.AppendRow(repair.number.value(), row)) RefuseCopy(repair);
     };
-    transfer_.StartDownload({id, holders.back(), repair.request.timeout_count, store_row,
-                             std::bind_front(&RepairTarget::EndDownload, this, id)});
-    holders.pop_back();
+    CopyTransfer::DownloadRequest download{id, kNoMachine, repair.request.timeout_count, store_row,
+                                           std::bind_front(&RepairTarget::EndDownload, this, id)};
+    if (direct_source) {
+      download.holder = direct_source->machine;
+      download.direct_key = direct_source->key;
+      direct_source.reset();
+    } else {
+      download.holder = holders.back();
+      holders.pop_back();
+    }
+    transfer_.StartDownload(std::move(download));
     return;
   } else if (repair.address) {
     peers_.SendReply(

@@ -5,6 +5,7 @@
 
 #include "storage/replication/backup_source.h"
 #include "storage/replication/client_request_service.h"
+#include "storage/replication/direct_read_service.h"
 #include "storage/replication/format1_importer.h"
 #include "storage/replication/outcome_pinner.h"
 #include "storage/replication/relayed_outcome_finder.h"
@@ -36,7 +37,9 @@ class ReplicatedResultStore final : public ResultStore {
                  tracker_, slow_disks_},
                 incarnation),
         transfer_(host, peers_, store_, catalog_, incarnation),
-        requests_({config, registry, outcome_finder_, host, peers_, transfer_, archive_}) {
+        direct_reads_(host, store_, incarnation),
+        requests_(
+            {config, registry, outcome_finder_, host, peers_, transfer_, archive_, locator_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
                        "the data directory {} belongs to machine {}, not to machine {}. It is left "
@@ -55,14 +58,14 @@ class ReplicatedResultStore final : public ResultStore {
     }
     LeaveEpoch();
     cluster_ = cluster;
-    peers_.SetEpoch(epoch, root, members);
+    peers_.SetEpoch(cluster, epoch, root, members);
     UpdateHolderPolicy();
     ActivateEpoch();
   }
 
   void LeaveEpoch() override {
     if (peers_.GetEpoch() == 0) return;
-    peers_.SetEpoch(0, kNoMachine, {});
+    peers_.SetEpoch(cluster_, 0, kNoMachine, {});
     is_active_ = false;
     deferred_messages_.clear();
     deferred_lists_.clear();
@@ -71,6 +74,7 @@ class ReplicatedResultStore final : public ResultStore {
     outcome_finder_.EndEpoch();
     source_.EndEpoch();
     holder_.EndEpoch();
+    locator_.EndEpoch();
     tracker_.EndEpoch();
     transfer_.EndEpoch();
     repair_target_.EndEpoch();
@@ -112,6 +116,13 @@ class ReplicatedResultStore final : public ResultStore {
     ActivateEpoch();
   }
 
+  void HandleDirectRequest(std::uint64_t request_id, ByteView message) override {
+    direct_reads_.HandleRequest(request_id, message);
+  }
+  void HandleDirectResponse(std::uint64_t request_id, ByteView message) override {
+    peers_.HandleDirectResponse(request_id, message);
+  }
+
   void Poll(Time now) override {
     slow_disks_.Poll(now);
     CompleteSyncs(now);
@@ -121,7 +132,9 @@ class ReplicatedResultStore final : public ResultStore {
       outcome_finder_.Poll(now);
       SendInventories();
       HandleWaitingMessages();
+      locator_.Poll();
       tracker_.Poll(now);
+      AnswerLists();
       ReportCounts(now);
     }
     store_.Poll(now);
@@ -148,6 +161,7 @@ class ReplicatedResultStore final : public ResultStore {
                      holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
                      slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
                      transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
+                     locator_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -331,7 +345,8 @@ class ReplicatedResultStore final : public ResultStore {
   [[nodiscard]] std::optional<CountReport> MakeCountReport() const {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
     if (!counts) return std::nullopt;
-    CountReport report{*counts, slow_disks_.ListDisks(), is_etcd_short_of_space_};
+    CountReport report{*counts, slow_disks_.ListDisks(), is_etcd_short_of_space_,
+                       tracker_.HasResultWithoutMemberCopy()};
     if (health_.IsSlow() || health_.IsStalled()) report.slow_disks.push_back(peers_.GetMachine());
     return report;
   }
@@ -389,8 +404,7 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kInventoryComplete:
         return root_service_.HandleInventoryComplete(sender, Decode<InventoryComplete>(fields));
       case StorageMessageType::kRepairStart:
-        tracker_.StartRepair(Decode<RepairStart>(fields).decided_skipped_steps);
-        return AnswerLists();
+        return tracker_.StartRepair(Decode<RepairStart>(fields).decided_skipped_steps);
       case StorageMessageType::kCountReport:
         return root_service_.HandleCountReport(sender, Decode<CountReport>(fields));
       case StorageMessageType::kCopyMissing:
@@ -475,7 +489,7 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void AnswerLists() {
-    if (!tracker_.GetCounts()) return;
+    if (deferred_lists_.empty() || !tracker_.GetCounts()) return;
     for (const auto& [address, first_step] : std::exchange(deferred_lists_, {})) {
       peers_.SendReply(address, ListRequest::Reply{tracker_.ListSteps(first_step)});
     }
@@ -496,9 +510,13 @@ class ReplicatedResultStore final : public ResultStore {
   DiskHealth health_{store_, config_.GetResultRowBytes()};
   SlowDiskList slow_disks_;
   BackupHolder holder_{registry_, peers_, store_, catalog_, health_};
-  ResultTracker tracker_{config_, registry_, peers_, policy_, store_, slow_disks_};
+  NonMemberLocator locator_{config_, registry_, outcome_finder_, peers_};
+  ResultTracker tracker_{
+      config_, registry_,   peers_,   policy_,
+      store_,  slow_disks_, locator_, std::bind_front(&ReplicatedResultStore::ApplyReceipt, this)};
   BackupSource source_;
   CopyTransfer transfer_;
+  DirectReadService direct_reads_;
   RepairTarget repair_target_{peers_, store_, catalog_, transfer_, health_};
   OutcomePinner pinner_{registry_, peers_, catalog_};
   SpaceReclaimer reclaimer_{peers_, log_};

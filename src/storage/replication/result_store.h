@@ -26,7 +26,7 @@ class ResultStore : public ResultWriter {
   // and nothing is written before the first call.
   virtual void BeginEpoch(ClusterId cluster, Epoch epoch, MachineId root,
                           const MachineSet& members) = 0;
-  // This machine is no longer a member; nothing is sent until the next BeginEpoch.
+  // This machine is no longer a member; until the next BeginEpoch, it sends only direct responses.
   virtual void LeaveEpoch() = 0;
   // Called for outcomes in ascending order, after the registry has them. Some may be skipped.
   virtual void HandleOutcome(const Outcome& outcome) = 0;
@@ -35,6 +35,9 @@ class ResultStore : public ResultWriter {
   virtual void RequestSync(const CallId& call) = 0;
   virtual void HandleMessage(MachineId sender, ByteView message) = 0;
   virtual void HandleArchiveResponse(const StoreResponse& response) = 0;
+  // Both are as in Node. A request needs no epoch.
+  virtual void HandleDirectRequest(std::uint64_t request_id, ByteView message) = 0;
+  virtual void HandleDirectResponse(std::uint64_t request_id, ByteView message) = 0;
   // Starts and completes syncs, and performs deferred work. Call it after each batch of inputs and
   // of appended results, when the disk has completed a sync, and at GetNextDeadline.
   virtual void Poll(Time now) = 0;

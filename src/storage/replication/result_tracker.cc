@@ -13,6 +13,8 @@ constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
 constexpr Duration kUnclaimedInterval = std::chrono::milliseconds(250);
 constexpr Duration kRepairRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxRepairCount = 4;
+// Limits the rate of the repeated searches of one tracker.
+constexpr int kSearchRequestsPerInterval = 16;
 
 void SetMembership(std::set<ResultId>& ids, ResultId id, bool is_member) {
   if (is_member) {
@@ -34,13 +36,16 @@ bool AdvanceTimer(Time& deadline, bool has_work, Time now, Duration delay) {
 
 ResultTracker::ResultTracker(const ClusterConfig& config, const Registry& registry,
                              StorePeers& peers, const HolderPolicy& policy, const CopyStore& store,
-                             SlowDiskList& slow_disks)
+                             SlowDiskList& slow_disks, NonMemberLocator& locator,
+                             ReceiptHandler apply_receipt)
     : config_(config),
       registry_(registry),
       peers_(peers),
       policy_(policy),
       store_(store),
       slow_disks_(slow_disks),
+      locator_(locator),
+      apply_receipt_(std::move(apply_receipt)),
       results_(registry.results, store,
                [this](ResultId id, const Result&) { ClassifyResult(id, nullptr); }) {}
 
@@ -53,11 +58,14 @@ void ResultTracker::EndEpoch() {
   full_disks_ = {};
   is_reclaiming_ = false;
   candidates_.clear();
+  search_queue_.clear();
+  is_searching_ = false;
+  search_time_ = kNever;
   surplus_remover_.EndEpoch();
   for (const auto& [id, entry] : results_.GetEntries()) {
     Result& result = *results_.Find(id);
     result.holders.clear();
-    ClassifyResult(id, &result);
+    ResetSearch(id, result);
   }
 }
 
@@ -113,7 +121,7 @@ void ResultTracker::AddCopies(const CopyDescription& description,
 
 void ResultTracker::RemoveCopy(ResultId id, MachineId holder) {
   Result* result = results_.Find(id);
-  if (result != nullptr && std::erase(result->holders, holder) > 0) ClassifyResult(id, result);
+  if (result != nullptr && std::erase(result->holders, holder) > 0) ResetSearch(id, *result);
 }
 
 void ResultTracker::HandleReceipt(const Receipt& receipt) {
@@ -149,18 +157,19 @@ void ResultTracker::Poll(Time now) {
     interval_step_counts_ = {interval_step_counts_[1], registry_.decided_step_count};
     if (has_young_results()) interval_end_time_ = now + kUnclaimedInterval;
   }
+  SearchNonMembers(now);
   RepairResults(now);
   if (is_repair_started_) surplus_remover_.Poll(now);
 }
 
 Time ResultTracker::GetNextDeadline() const {
-  if (receipt_time_ == kNever && !unsent_receipts_.empty()) return {};
-  return std::min(
-      {receipt_time_, interval_end_time_, retry_time_, surplus_remover_.GetNextDeadline()});
+  if ((receipt_time_ == kNever && !unsent_receipts_.empty()) || CanStartSearch()) return {};
+  return std::min({receipt_time_, interval_end_time_, retry_time_, search_time_,
+                   surplus_remover_.GetNextDeadline()});
 }
 
 std::optional<ResultCounts> ResultTracker::GetCounts() const {
-  if (!is_repair_started_) return std::nullopt;
+  if (!is_repair_started_ || !unsearched_results_.empty()) return std::nullopt;
   ResultCounts counts{under_replicated_results_.size(), lost_results_.size()};
   counts.repair_count =
       repair_queue_.size() + repairs_in_flight_.size() + postponed_repairs_.size();
@@ -188,7 +197,7 @@ std::vector<StoredStep> ResultTracker::ListSteps(StepId first_step) const {
     StoredStep& step = steps.back();
     step.ranks.Insert(id.rank);
     step.token_count += entry.value.token_count;
-    if (entry.value.holders.empty()) {
+    if (lost_results_.contains(id)) {
       step.lost_ranks.Insert(id.rank);
     } else if (!store_.GetReceivedSteps(id.rank).Contains(id.step)) {
       step.unclaimed_ranks.Insert(id.rank);
@@ -206,7 +215,10 @@ ResultTracker::Result* ResultTracker::FindOrAddResult(const CopyDescription& des
 }
 
 void ResultTracker::ClassifyResult(ResultId id, const Result* result) {
-  const bool has_copy = result != nullptr && !result->holders.empty();
+  const bool is_memberless = result != nullptr && result->holders.empty();
+  const bool has_copy = result != nullptr && (!is_memberless || result->direct_source);
+  SetMembership(memberless_results_, id, is_memberless);
+  SetMembership(unsearched_results_, id, is_memberless && !result->is_searched);
   SetMembership(lost_results_, id, result != nullptr && !has_copy);
   const bool lacks_crash_domain = has_copy && policy_.LacksCrashDomain(result->holders);
   SetMembership(under_replicated_results_, id,
@@ -230,6 +242,58 @@ void ResultTracker::QueueReceipt(ResultId id, std::span<const MachineId> holders
   if (!range) return;
   for (const MachineId holder : holders) {
     if (holder != peers_.GetMachine()) unsent_receipts_[{holder, id.rank}].InsertRange(*range);
+  }
+}
+
+void ResultTracker::ResetSearch(ResultId id, Result& result) {
+  result.is_searched = false;
+  result.direct_source.reset();
+  ClassifyResult(id, &result);
+}
+
+bool ResultTracker::CanStartSearch() const {
+  return is_repair_started_ && !is_searching_ &&
+         !(unsearched_results_.empty() && search_queue_.empty());
+}
+
+void ResultTracker::SearchNonMembers(Time now) {
+  const int absent_count = config_.GetMachineCount() - static_cast<int>(peers_.GetMembers().size());
+  const bool needs_repetition = is_repair_started_ && absent_count > 0 && !is_searching_ &&
+                                search_queue_.empty() && !memberless_results_.empty();
+  if (AdvanceTimer(search_time_, needs_repetition, now,
+                   kRepairRetryInterval * (1 + absent_count / kSearchRequestsPerInterval))) {
+    search_queue_ = memberless_results_;
+  }
+  if (!CanStartSearch()) return;
+  const std::set<ResultId>& queue =
+      unsearched_results_.empty() ? search_queue_ : unsearched_results_;
+  std::vector<ResultId> ids;
+  std::copy_n(queue.rbegin(), std::min(queue.size(), DirectLocateQuery::kMaxKeyCount),
+              std::back_inserter(ids));
+  for (const ResultId id : ids) search_queue_.erase(id);
+  is_searching_ = true;
+  locator_.StartSearch(ids, locator_.ListPossibleHolders(ids.back().step),
+                       std::bind_front(&ResultTracker::HandleSearchResult, this));
+}
+
+void ResultTracker::HandleSearchResult(const NonMemberLocator::SearchResult& search) {
+  is_searching_ = false;
+  for (const NonMemberLocator::Location& location : search.locations) {
+    const ResultId id = location.key.id;
+    if (location.is_received) {
+      Receipt receipt{id.rank};
+      receipt.steps.Insert(id.step);
+      apply_receipt_(receipt);
+    }
+    Result* result = results_.Find(id);
+    if (result == nullptr || !result->holders.empty()) continue;
+    result->is_searched = true;
+    result->direct_source.reset();
+    if (location.holder != kNoMachine) {
+      result->direct_source = {location.holder, location.key};
+      result->token_count = location.token_count;
+    }
+    ClassifyResult(id, result);
   }
 }
 
@@ -267,8 +331,10 @@ bool ResultTracker::RequestRepair(ResultId id) {
     return false;
   }
   const bool accepts_slow_disk = slow_disks_.IsAvoided(*target);
+  RepairRequest request{id, result.holders, accepts_slow_disk, result.timeout_count};
+  if (result.holders.empty()) request.direct_source = result.direct_source;
   peers_.SendRequest(
-      *target, RepairRequest{id, result.holders, accepts_slow_disk, result.timeout_count},
+      *target, request,
       std::bind_front(&ResultTracker::HandleRepairReply, this,
                       CopyDescription{id, job, result.token_count}, *target, accepts_slow_disk));
   return true;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "storage/replication/holder_policy.h"
+#include "storage/replication/non_member_locator.h"
 #include "storage/replication/retained_results.h"
 #include "storage/replication/slow_disk_list.h"
 #include "storage/replication/store_peers.h"
@@ -14,11 +15,15 @@ namespace hulmesh {
 
 // Knows the holders of the retained results of this machine's rank, and of the absent ranks for
 // which it is the tracker. It forwards receipts to them, has missing copies made and surplus ones
-// dropped, and counts.
+// dropped, and counts. It searches the non-members for the results that no member has.
 class ResultTracker {
  public:
+  // Adds a receipt to the store, which leads to HandleReceipt.
+  using ReceiptHandler = std::function<void(const Receipt&)>;
+
   ResultTracker(const ClusterConfig& config, const Registry& registry, StorePeers& peers,
-                const HolderPolicy& policy, const CopyStore& store, SlowDiskList& slow_disks);
+                const HolderPolicy& policy, const CopyStore& store, SlowDiskList& slow_disks,
+                NonMemberLocator& locator, ReceiptHandler apply_receipt);
 
   // Forgets all holders, but not the results, so that a result without a copy counts as lost.
   void EndEpoch();
@@ -38,8 +43,9 @@ class ResultTracker {
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
-  // Returns std::nullopt until StartRepair.
+  // Returns std::nullopt until StartRepair, and while a result awaits its first search.
   [[nodiscard]] std::optional<ResultCounts> GetCounts() const;
+  [[nodiscard]] bool HasResultWithoutMemberCopy() const { return !memberless_results_.empty(); }
   [[nodiscard]] bool IsTracked(ResultId id) const { return results_.GetEntries().contains(id); }
   [[nodiscard]] std::vector<MachineId> GetHolders(ResultId id);
   [[nodiscard]] std::vector<StoredStep> ListSteps(StepId first_step) const;
@@ -49,6 +55,9 @@ class ResultTracker {
     std::uint32_t token_count = 0;
     std::vector<MachineId> holders;
     std::uint8_t timeout_count = 0;  // Of its repair.
+    // These two apply while `holders` is empty.
+    bool is_searched = false;
+    std::optional<DirectSource> direct_source;
   };
 
   // Returns nullptr if the result has expired.
@@ -56,6 +65,11 @@ class ResultTracker {
   // Brings the sets below in line with `result`, which is nullptr if it was erased.
   void ClassifyResult(ResultId id, const Result* result);
   void QueueReceipt(ResultId id, std::span<const MachineId> holders);
+  // Discards what the searches have found.
+  void ResetSearch(ResultId id, Result& result);
+  [[nodiscard]] bool CanStartSearch() const;
+  void SearchNonMembers(Time now);
+  void HandleSearchResult(const NonMemberLocator::SearchResult& search);
   void RepairResults(Time now);
   // Returns false if no machine can take a copy now.
   [[nodiscard]] bool RequestRepair(ResultId id);
@@ -68,11 +82,15 @@ class ResultTracker {
   const HolderPolicy& policy_;
   const CopyStore& store_;
   SlowDiskList& slow_disks_;
+  NonMemberLocator& locator_;
+  const ReceiptHandler apply_receipt_;
   RetainedResults<Result> results_;
   bool is_repair_started_ = false;
   std::map<MachineId, MachineSet> inventory_senders_;  // Per rank.
 
-  std::set<ResultId> lost_results_;
+  std::set<ResultId> memberless_results_;  // No member has a copy.
+  std::set<ResultId> unsearched_results_;  // The subset that awaits its first search.
+  std::set<ResultId> lost_results_;        // The subset without a `direct_source`.
   std::set<ResultId> under_replicated_results_;
   std::map<MachineId, std::set<StepId>> unreceived_steps_;  // Per rank; without lost results.
   // A result counts as unclaimed once its client has had a full interval to send its receipt.
@@ -81,6 +99,10 @@ class ResultTracker {
 
   std::map<std::pair<MachineId, MachineId>, RangeSet> unsent_receipts_;  // Per holder and rank.
   Time receipt_time_ = kNever;
+
+  std::set<ResultId> search_queue_;  // Repeated searches, since a non-member may start or stop.
+  bool is_searching_ = false;
+  Time search_time_ = kNever;
 
   std::set<ResultId> repair_queue_;
   std::set<ResultId> repairs_in_flight_;

@@ -91,8 +91,9 @@ void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) cons
     if (!repairing_members_.IsEmpty()) entries.emplace_back(RepairResumed{});
   } else if (!std::ranges::all_of(registry_.repairs.GetPeriods(),
                                   &RepairHistory::Period::is_degraded) &&
-             std::ranges::any_of(
-                 reports_, [](const auto& entry) { return entry.second.counts.lost_count > 0; })) {
+             std::ranges::any_of(reports_, [](const auto& entry) {
+               return entry.second.has_result_without_member_copy;
+             })) {
     // A departed machine may have the last intact copy, which the tracker forgets at a restart.
     entries.emplace_back(RepairResumed{});
   } else if (repairing_members_.IsEmpty() && reports_.size() == peers_.GetMembers().size()) {

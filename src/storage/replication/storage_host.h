@@ -30,6 +30,10 @@ class StorageHost {
   // An empty `path` selects the shortest.
   virtual void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
                           ByteView message) = 0;
+  // As in NodeEnvironment.
+  virtual void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                                 ByteView message) = 0;
+  virtual void SendDirectResponse(std::uint64_t request_id, ByteView message) = 0;
   // Sends encoded client messages. Ignored if the connection is closed.
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // Returns the output that waits in this process for the client to read it.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/client_messages.h"
-#include "storage/format/result_log_format.h"
+#include "storage/replication/direct_messages.h"
 
 // The protocol between result stores. A transmission is a StorageMessageType byte and then:
 // - for a backup message, its fields; further backup messages may follow;
@@ -185,7 +185,8 @@ struct CountReport {
   ResultCounts counts;                  // For the ranks that the sender tracks.
   std::vector<MachineId> slow_disks;    // The sender's, or that of a holder of its rank.
   bool is_etcd_short_of_space = false;  // On the sender's file system.
-  HULMESH_FIELDS(counts, slow_disks, is_etcd_short_of_space)
+  bool has_result_without_member_copy = false;
+  HULMESH_FIELDS(counts, slow_disks, is_etcd_short_of_space, has_result_without_member_copy)
   bool operator==(const CountReport&) const = default;
 };
 
@@ -200,7 +201,7 @@ struct CopyMissing {
 struct RepairRequest {
   static constexpr auto kType = StorageMessageType::kRepairRequest;
   enum class Action : std::uint8_t {
-    kDownload,  // From one of `holders`, unless it has one.
+    kDownload,  // From one of `holders` or `direct_source`, unless it has one.
     kVerify,    // Read it from the disk. kSynced says that it is intact and durable.
     kDrop,      // Answered with kUnavailable.
   };
@@ -210,7 +211,8 @@ struct RepairRequest {
   bool accepts_slow_disk = false;
   std::uint8_t timeout_count = 0;  // As in ReadRequest; also for the receiver's sync.
   Action action = Action::kDownload;
-  HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count, action)
+  std::optional<DirectSource> direct_source;
+  HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count, action, direct_source)
 };
 
 // Asks for one window of a committed copy. RowChunks precede the reply.

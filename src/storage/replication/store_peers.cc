@@ -4,7 +4,9 @@
 
 namespace hulmesh {
 
-void StorePeers::SetEpoch(Epoch epoch, MachineId root, const MachineSet& members) {
+void StorePeers::SetEpoch(ClusterId cluster, Epoch epoch, MachineId root,
+                          const MachineSet& members) {
+  cluster_ = cluster;
   epoch_ = epoch;
   root_ = root;
   members_ = members;

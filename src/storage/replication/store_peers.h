@@ -23,7 +23,7 @@ class StorePeers {
       : machine_(machine), registry_(registry), host_(host) {}
 
   // Forgets all requests. `epoch` is 0 if this machine is not a member.
-  void SetEpoch(Epoch epoch, MachineId root, const MachineSet& members);
+  void SetEpoch(ClusterId cluster, Epoch epoch, MachineId root, const MachineSet& members);
   [[nodiscard]] MachineId GetMachine() const { return machine_; }
   [[nodiscard]] Epoch GetEpoch() const { return epoch_; }
   [[nodiscard]] MachineId GetRoot() const { return root_; }
@@ -65,6 +65,31 @@ class StorePeers {
   }
   void HandleReply(std::uint64_t request_id, ByteView fields);
 
+  // Sends `query` over the management network. `handle_reply` gets std::nullopt if `destination`
+  // gives no valid answer, and is not called if the epoch ends first.
+  template <typename Query, typename Handler>
+  void SendDirectQuery(MachineId destination, const Query& query, Handler handle_reply) {
+    reply_handlers_[++request_id_] = [handle_reply](ByteView fields) {
+      std::optional<typename Query::Reply> reply;
+      try {
+        reply = Decode<typename Query::Reply>(fields);
+      } catch (const CorruptData&) {
+        // A failed request has an empty response.
+      }
+      handle_reply(reply);
+    };
+    ++pending_direct_request_count_;
+    host_.SendDirectRequest(request_id_, destination, Encode(DirectRequest{cluster_, query}));
+  }
+  void HandleDirectResponse(std::uint64_t request_id, ByteView message) {
+    --pending_direct_request_count_;
+    HandleReply(request_id, message);
+  }
+  // Includes those of earlier epochs.
+  [[nodiscard]] std::size_t GetPendingDirectRequestCount() const {
+    return pending_direct_request_count_;
+  }
+
   // Messages to this machine do not pass through the host.
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   [[nodiscard]] std::vector<Bytes> TakeLocalMessages();
@@ -80,12 +105,14 @@ class StorePeers {
   const MachineId machine_;
   const Registry& registry_;
   StorageHost& host_;
+  ClusterId cluster_ = 0;
   Epoch epoch_ = 0;
   MachineId root_ = kNoMachine;
   MachineSet members_;
   std::vector<MachineId> member_list_;
   std::uint64_t request_id_ = 0;
   std::map<std::uint64_t, std::function<void(ByteView)>> reply_handlers_;
+  std::size_t pending_direct_request_count_ = 0;
   std::vector<Bytes> local_messages_;
 };
 

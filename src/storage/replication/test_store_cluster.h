@@ -78,6 +78,17 @@ class TestStoreCluster {
       cluster_.backup_bytes += message.size();
       cluster_.backup_jobs.insert(job);
     }
+    void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                           ByteView message) override {
+      ++cluster_.direct_request_count;
+      cluster_.direct_calls_[cluster_.direct_request_count] = {
+          id_, request_id, destination, Bytes(message.begin(), message.end())};
+    }
+    void SendDirectResponse(std::uint64_t request_id, ByteView message) override {
+      const auto found = cluster_.direct_calls_.find(request_id);
+      if (found == cluster_.direct_calls_.end()) return;
+      found->second.response.emplace(message.begin(), message.end());
+    }
     void SendToClient(ConnectionId /*connection*/, ByteView messages) override {
       client_bytes.insert(client_bytes.end(), messages.begin(), messages.end());
     }
@@ -115,6 +126,8 @@ class TestStoreCluster {
     std::uint8_t live_ports = (1U << kPortCount) - 1;  // From the next epoch on.
     bool is_client_paused = false;
     bool has_path_to_etcd = true;
+    bool is_cut_off = false;  // From the next epoch on, it runs but is no member.
+    bool is_paused = false;   // Direct requests to it stay pending.
     bool is_lagging = false;  // It does not follow the log.
 
    private:
@@ -149,6 +162,7 @@ class TestStoreCluster {
     machines[id].store.reset();
     machines[id].lookups.clear();
     machines[id].is_lagging = false;
+    std::erase_if(direct_calls_, [&](const auto& entry) { return entry.second.sender == id; });
     machines[id].disk.EndProcess();
   }
   void Wipe(MachineId id) {
@@ -164,18 +178,21 @@ class TestStoreCluster {
     Run();
   }
 
-  // Makes all running machines the members.
+  // Makes all running machines that are not cut off the members.
   void BeginEpoch() {
     messages_.clear();
     EpochRecord record{registry.epoch + 1, kNoMachine, kTestCluster};
     for (MachineId id = 0; id < machines.size(); ++id) {
-      record.machines.push_back({machines[id].store ? 1U : 0U, machines[id].live_ports});
-      if (machines[id].store) record.root = std::min(record.root, id);
+      const bool is_member = machines[id].store && !machines[id].is_cut_off;
+      record.machines.push_back({is_member ? 1U : 0U, machines[id].live_ports});
+      if (is_member) record.root = std::min(record.root, id);
     }
     record.drained = drained_machines;
     root = record.root;
     for (Machine& machine : machines) {
-      if (machine.store) {
+      if (machine.store && machine.is_cut_off) {
+        machine.store->LeaveEpoch();
+      } else if (machine.store) {
         machine.store->BeginEpoch(kTestCluster, record.epoch, root, record.GetMembers());
       }
     }
@@ -257,7 +274,7 @@ class TestStoreCluster {
 
   // Delivers the messages that are in flight. Returns false if nothing was due.
   bool RunRound() {
-    bool has_run = !messages_.empty();
+    bool has_run = DeliverDirectCalls() || !messages_.empty();
     for (const Message& message : std::exchange(messages_, {})) {
       if (const auto& store = machines[message.destination].store) {
         store->HandleMessage(message.sender, message.bytes);
@@ -338,6 +355,7 @@ class TestStoreCluster {
   std::size_t backup_bytes = 0;
   std::set<JobId> backup_jobs;
   std::size_t bulk_bytes = 0;
+  std::uint64_t direct_request_count = 0;
   std::size_t fetched_row_count = 0;  // With repetitions.
   MachineId root = 0;
   Time now = std::chrono::hours(1);
@@ -351,6 +369,34 @@ class TestStoreCluster {
     Bytes bytes;
   };
 
+  struct DirectCall {
+    MachineId sender = 0;
+    std::uint64_t request_id = 0;
+    MachineId destination = 0;
+    std::optional<Bytes> request;  // Until it is delivered.
+    std::optional<Bytes> response;
+  };
+
+  // Returns whether it has delivered a request or a response.
+  bool DeliverDirectCalls() {
+    bool has_delivered = false;
+    for (auto [id, call] : std::map(direct_calls_)) {
+      const Machine& destination = machines[call.destination];
+      if (call.response || !destination.store) {
+        direct_calls_.erase(id);
+        ResultStore& sender = *machines[call.sender].store;
+        sender.HandleDirectResponse(call.request_id, call.response.value_or(Bytes()));
+        sender.Poll(now);
+        has_delivered = true;
+      } else if (call.request && !destination.is_paused) {
+        direct_calls_.at(id).request.reset();
+        destination.store->HandleDirectRequest(id, *call.request);
+        has_delivered = true;
+      }
+    }
+    return has_delivered;
+  }
+
   [[nodiscard]] static Time GetDeadline(const Machine& machine) {
     if (!machine.store) return kNever;
     return std::min(machine.store->GetNextDeadline(), machine.disk.GetNextCompletionTime());
@@ -358,7 +404,7 @@ class TestStoreCluster {
 
   void FollowLog() {
     for (Machine& machine : machines) {
-      if (!machine.store || machine.is_lagging) continue;
+      if (!machine.store || machine.is_lagging || machine.is_cut_off) continue;
       while (machine.registry.position < log_.size()) {
         const LogEntry& entry = log_[machine.registry.position];
         machine.registry.ApplyEntry(entry);
@@ -373,6 +419,7 @@ class TestStoreCluster {
 
   std::vector<LogEntry> log_;
   std::deque<Message> messages_;
+  std::map<std::uint64_t, DirectCall> direct_calls_;
 };
 
 }  // namespace hulmesh

@@ -232,8 +232,8 @@ bool CopyStore::WriteState(AllocationWait wait) {
 }
 
 void CopyStore::Poll(Time now) {
-  if (!log_.IsOpen()) return;
   log_.CompleteReads();
+  if (!log_.IsOpen()) return;
   if (now >= log_.GetMaintenanceTime()) {
     const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
     if (sparse && !is_moving_rows_ && !CompactSegment(*sparse)) log_.PostponeCompaction();
@@ -251,8 +251,9 @@ void CopyStore::MeasureStepGap(Time now) {
 }
 
 Time CopyStore::GetNextDeadline() const {
+  if (log_.HasCompleteRead()) return {};
   if (!log_.IsOpen()) return kNever;
-  if (log_.IsAboutToSync() || log_.HasCompleteRead()) return {};
+  if (log_.IsAboutToSync()) return {};
   if (metadata_change_time_ == kNever)
     return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
   return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());

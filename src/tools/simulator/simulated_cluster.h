@@ -7,6 +7,7 @@
 #include "protocol/client_messages.h"
 #include "storage/store/memory_disk.h"
 #include "tools/simulator/simulated_etcd.h"
+#include "tools/simulator/simulated_management_network.h"
 #include "tools/simulator/simulated_network.h"
 #include "tools/simulator/simulated_process.h"
 
@@ -52,6 +53,7 @@ class SimulatedCluster {
   [[nodiscard]] const SimulationOptions& GetOptions() const { return options_; }
   [[nodiscard]] SimulatedNetwork& GetNetwork() { return network_; }
   [[nodiscard]] SimulatedEtcd& GetEtcd() { return etcd_; }
+  [[nodiscard]] SimulatedManagementNetwork& GetManagementNetwork() { return management_network_; }
   [[nodiscard]] MemoryDisk& GetDisk(MachineId machine) { return disks_[machine]; }
   // Returns nullptr if the machine is down.
   [[nodiscard]] SimulatedProcess* FindProcess(MachineId machine) const {
@@ -102,6 +104,7 @@ class SimulatedCluster {
   const SimulationOptions options_;
   SimulatedEtcd etcd_;
   SimulatedNetwork network_;
+  SimulatedManagementNetwork management_network_{*this};
   std::vector<MemoryDisk> disks_;
   std::vector<std::shared_ptr<SimulatedProcess>> processes_;
   std::vector<LinkByteCounts> ended_process_counts_;  // Per LinkId.

@@ -113,6 +113,18 @@ void SimulatedProcess::DeliverClientClose(Time time, ConnectionId client) {
   });
 }
 
+void SimulatedProcess::DeliverDirectRequest(Time time, std::uint64_t request_id, Bytes message) {
+  DeliverInput(time, [this, request_id, message = std::move(message)] {
+    node_.HandleDirectRequest(request_id, message, scheduler_.GetTime());
+  });
+}
+
+void SimulatedProcess::DeliverDirectResponse(Time time, std::uint64_t request_id, Bytes message) {
+  DeliverInput(time, [this, request_id, message = std::move(message)] {
+    node_.HandleDirectResponse(request_id, message, scheduler_.GetTime());
+  });
+}
+
 void SimulatedProcess::SetLinkRate(Port port, double bytes_per_second) {
   links_[port].wire.SetRate(bytes_per_second);
   WakeAt(scheduler_.GetTime());
@@ -170,6 +182,15 @@ void SimulatedProcess::SendStoreRequest(const StoreRequest& request) {
       cluster_.ReachPoint(ProtocolPoint::kJobEntryProposed, machine_);
     }
   }
+}
+
+void SimulatedProcess::SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                                         ByteView message) {
+  cluster_.GetManagementNetwork().SendRequest(*this, request_id, destination, message);
+}
+
+void SimulatedProcess::SendDirectResponse(std::uint64_t request_id, ByteView message) {
+  cluster_.GetManagementNetwork().SendResponse(request_id, message);
 }
 
 void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {

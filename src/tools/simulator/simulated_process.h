@@ -50,6 +50,8 @@ class SimulatedProcess final : public NodeEnvironment,
   void DeliverLinkDown(Time time, Port port, std::uint32_t session);
   void DeliverClientBytes(Time time, ConnectionId client, Bytes bytes);
   void DeliverClientClose(Time time, ConnectionId client);
+  void DeliverDirectRequest(Time time, std::uint64_t request_id, Bytes message);
+  void DeliverDirectResponse(Time time, std::uint64_t request_id, Bytes message);
 
   void SetLinkRate(Port port, double bytes_per_second);
   void AcceptClient(const std::shared_ptr<SimulatedSocket>& socket);
@@ -70,6 +72,9 @@ class SimulatedProcess final : public NodeEnvironment,
   void CloseClient(ConnectionId client) override;
   void ResetLink(Port port) override;
   void SendStoreRequest(const StoreRequest& request) override;
+  void SendDirectRequest(std::uint64_t request_id, MachineId destination,
+                         ByteView message) override;
+  void SendDirectResponse(std::uint64_t request_id, ByteView message) override;
   void Log(LogLevel level, std::string_view message) override;
   std::uint64_t GetAvailableMemory() override;
   Duration GetWallClockTime() override;

@@ -12,7 +12,7 @@ constexpr Duration kTimeoutIncrement = std::chrono::seconds(1);
 
 void SimulatedRequester::Fetch(StepId step, MachineId rank,
                                std::function<void(const FetchRecord&)> handle_reply) {
-  FetchRecord fetch{step, rank};
+  FetchRecord fetch{.step = step, .rank = rank, .start_time = cluster_.GetScheduler().GetTime()};
   if (on_fetch_start) on_fetch_start(fetch);
   AddRequest(EncodeClientMessage(FetchRequest{.step = step, .rank = rank}),
              [this, handle_reply = std::move(handle_reply),

@@ -15,6 +15,7 @@ struct FetchRecord {
   // At the time of the request: the steps whose outcomes were known, and the oldest epoch in use.
   std::uint64_t announced_step_count = 0;
   Epoch first_epoch = 0;
+  Time start_time{};
   FetchReply reply;
   ReceivedRows rows;
 };

@@ -128,14 +128,18 @@ void StorageChecker::CheckFetch(const FetchRecord& fetch) {
     case FetchStatus::kLost:
       return require_status(may_be_lost);
     default: {
-      // All holders must be absent, or have lost their disks.
+      // All holders must have lost their disks, or be both absent and unable to answer over the
+      // management network. A partition of the torus is no reason.
       const MachineSet absent_machines = MachineSet::MakeFull(config_.GetMachineCount()) -
                                          history_.GetMemberBounds(fetch.first_epoch).certain;
+      const MachineSet silent_machines =
+          fetch.reply.absent_machines &
+          history_.GetCluster().GetManagementNetwork().ListSilentMachines(fetch.start_time);
       const bool has_few_copies = config_.copy_count == 1 || faults.has_lost_data;
       return require_status(
           (has_result || may_be_lost) && !fetch.reply.absent_machines.IsEmpty() &&
           fetch.reply.absent_machines.IsSubsetOf(absent_machines) &&
-          (may_be_lost || absent_machines.GetCount() >= (has_few_copies ? 1 : 2)));
+          (may_be_lost || silent_machines.GetCount() >= (has_few_copies ? 1 : 2)));
     }
   }
 }
