@@ -235,7 +235,7 @@ def test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop(create_hosts
     hosts.start_all()
     hosts.run("a", "drain", "--host=b")
     with hulmesh.connect(tmp_path / "c", [2]) as client:
-        step = client.exchange(make_batches(client, 30_000)).step  # The copies are on c and d.
+        client.exchange(make_batches(client, 30_000))  # The copies are on c and d.
     hosts.run("a", "undrain", "--host=b")
     hosts.stop_all()
     # At this rate, a new copy takes minutes.
@@ -244,5 +244,6 @@ def test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop(create_hosts
     wait_until(lambda: hosts.get_status().get("drained_machines") == [2])
     hosts.assert_refused("d", "only copy", "down", "--if-safe")
     hosts.run("d", "down")
-    with hulmesh.connect(tmp_path / "a") as client, pytest.raises(hulmesh.ResultUnreachable):
-        client.fetch(step, 2)
+    wait_until(lambda: 2 in hosts.get_status().get("dead_machines", []))
+    # Host c is cut off with the only copy, which the members read over the management network.
+    wait_until(lambda: hosts.get_status().get("lost_result_count") == 0)

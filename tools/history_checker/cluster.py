@@ -199,9 +199,9 @@ class Cluster:
         host = next(host for host in self.hosts if member in host.list_indexes("etcd"))
         self.run_command("fault", kind, "--etcd-member", member, *flags, host=host)
 
-    def get_status(self) -> dict[str, Any]:
+    def get_status(self, host: Host | None = None) -> dict[str, Any]:
         document: dict[str, Any] = json.loads(
-            self._run_program(self.admin_host, "status", "--json").stdout
+            self._run_program(host or self.admin_host, "status", "--json").stdout
         )
         document.pop("recent_steps", None)
         return document

@@ -222,7 +222,10 @@ def run_flapping_link(recorder: Recorder, episode: Episode) -> None:
 
 
 def run_split(recorder: Recorder, episode: Episode) -> None:
-    """Cuts off a slab of up to half of the torus. The larger side, or one half, continues."""
+    """Cuts off a slab of up to half of the torus. The larger side, or one half, continues.
+
+    It must serve the earlier results of both sides, although it may have no copy of them.
+    """
     torus = recorder.torus
     axis = recorder.random.choice([axis for axis, size in enumerate(torus.shape) if size > 1])
     size = torus.shape[axis]
@@ -236,9 +239,12 @@ def run_split(recorder: Recorder, episode: Episode) -> None:
     episode.affected_machines = [machine for side in sides for machine in side]
     links = torus.list_boundary_links(slab)
     recorder.wait_for_random_phase()
+    step = recorder.get_latest_step()
     recorder.cluster.inject_link_faults("cut_link", links)
     with recorder.record_outage(*sides):
         recorder.wait_for_steps(2, sides=sides)
+        members = recorder.wait_for_continuing_part()
+        recorder.fetch_results([step], torus.machines, recorder.random.choice(members))
     recorder.cluster.inject_link_faults("restore_link", links)
 
 

@@ -73,6 +73,22 @@ class Recorder:
 
         self.wait_for_condition(name, is_satisfied, timeout)
 
+    def wait_for_continuing_part(self) -> list[int]:
+        """Returns the members, once they exclude some machines and have counted the results."""
+        members: list[int] = []
+
+        def find_members() -> bool:
+            for host in self.cluster.hosts:
+                document = self.cluster.get_status(host)
+                if document.get("dead_machines") and document.get("lost_result_count") is not None:
+                    self.writer.append_event(Status(time.monotonic(), document))
+                    members.extend(set(self.torus.machines) - set(document["dead_machines"]))
+                    return True
+            return False
+
+        self.wait_for_condition("a part that continues", find_members)
+        return sorted(members)
+
     def wait_for_repair(self) -> None:
         self.wait_for_status("repair", lambda status: status["under_replicated_result_count"] == 0)
 

@@ -42,6 +42,21 @@ TEST_F(LinkHandshakeTest, AgreesOnSessionAndLeavesFollowingFrames) {
   EXPECT_EQ(acceptor_.GetSession(), dialer_.GetSession());
 }
 
+TEST_F(LinkHandshakeTest, AcceptsDirectConnectionWithoutALink) {
+  dialer_ = LinkHandshake::MakeDirectDialer(dialer_identity_, topology_, 1);
+  Deliver(dialer_, acceptor_);
+  Deliver(acceptor_, dialer_);
+  EXPECT_FALSE(acceptor_.IsComplete());
+  Deliver(dialer_, acceptor_);
+  EXPECT_TRUE(dialer_.IsComplete() && acceptor_.IsComplete() && acceptor_.IsDirect());
+  EXPECT_EQ(acceptor_.GetPort(), std::nullopt);
+}
+
+TEST_F(LinkHandshakeTest, RejectsDirectConnectionToOtherMachine) {
+  dialer_ = LinkHandshake::MakeDirectDialer(dialer_identity_, topology_, 2);
+  ExpectRejectionAtBothEnds("direct connection to machine");
+}
+
 TEST_F(LinkHandshakeTest, RejectsOtherCluster) {
   acceptor_identity_.keys[0].secret[0] = 9;
   ExpectRejectionAtBothEnds("credentials differ");

@@ -181,7 +181,7 @@ class TestStoreCluster {
   // Makes all running machines that are not cut off the members.
   void BeginEpoch() {
     messages_.clear();
-    EpochRecord record{registry.epoch + 1, kNoMachine, kTestCluster};
+    EpochRecord record{registry.epoch + 1, kNoMachine, cluster_id};
     for (MachineId id = 0; id < machines.size(); ++id) {
       const bool is_member = machines[id].store && !machines[id].is_cut_off;
       record.machines.push_back({is_member ? 1U : 0U, machines[id].live_ports});
@@ -193,7 +193,7 @@ class TestStoreCluster {
       if (machine.store && machine.is_cut_off) {
         machine.store->LeaveEpoch();
       } else if (machine.store) {
-        machine.store->BeginEpoch(kTestCluster, record.epoch, root, record.GetMembers());
+        machine.store->BeginEpoch(cluster_id, record.epoch, root, record.GetMembers());
       }
     }
     Append(record);
@@ -347,6 +347,7 @@ class TestStoreCluster {
   }
 
   const ClusterConfig config;
+  ClusterId cluster_id = kTestCluster;
   Registry registry;
   std::vector<Outcome> outcomes;
   std::map<std::string, Bytes> etcd;
