@@ -186,8 +186,12 @@ TEST_P(AdditionalCopyFaultTest, PartWithoutAUsableDiskBlocksNoStepAndIsReported)
 TEST_P(AdditionalCopyFaultTest, ConfirmedResultIsReachableInAPartWithoutAUsableDisk) {
   TestStoreCluster cluster(MakeInterleavedHostConfig());
   const StepId step = cluster.Decide(ConfirmBackupWithFault(cluster, GetParam(), {4, 5}), {1});
-  const FetchStatus fetch_status = FetchFromPart(cluster, 4, step, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_status, FetchStatus::kOk), "fetch_status");
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    cluster.machines[id].is_cut_off = id != 4 && id != 5;
+  }
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(4, step, 1), FetchStatus::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, AdditionalCopyFaultTest,
