@@ -17,7 +17,6 @@ namespace hulmesh {
 
 namespace internal {
 class ClientCore;
-struct ClientAccess;
 class ClientStep;
 }  // namespace internal
 
@@ -279,16 +278,8 @@ class Client {
   void ApplyPlacement(const PlacementMap& placement, std::optional<Timeout> timeout = {});
 
  private:
-  friend struct internal::ClientAccess;
-
   std::shared_ptr<internal::ClientCore> core_;
   int uncaught_exception_count_;
-};
-
-// For the Python package only.
-struct internal::ClientAccess {
-  // Needs no quorum of etcd, so a node that does not know of its eviction returns old rows.
-  static PlacementMap GetUnconfirmedPlacement(Client& client);
 };
 
 }  // namespace hulmesh

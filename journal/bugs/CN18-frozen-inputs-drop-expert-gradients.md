@@ -23,3 +23,7 @@ Extra expert calls, once for each layer and placement. They and those of the bac
 ## Test
 
 `test_experts_get_their_gradient_if_the_inputs_are_frozen` and `test_frozen_experts_are_not_recorded_until_they_are_trainable` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -23,3 +23,7 @@ One more forward computation of the experts in each backward pass of `exchange`.
 ## Test
 
 `test_backward_through_random_experts_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

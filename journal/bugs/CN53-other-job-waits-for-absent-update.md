@@ -23,3 +23,7 @@ One empty step for each backward pass, for which `submit` waits. Another job nee
 ## Test
 
 `test_other_job_is_served_after_a_backward_pass` and `test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails` in `tests/pytorch/test_python_torch_exchange_gradients.py`, and the tests of CN43.
+
+## Superseded
+
+`exchange` no longer takes a barrier step after a backward pass ([iterations](../iterations.md)). That step is deleted, with the tests of its mechanism.

@@ -23,3 +23,7 @@ With gradients enabled and `tensors=True`, each `exchange` of a worker copies it
 ## Test
 
 `test_parameters_that_are_added_after_an_exchange_get_their_gradient`, `test_experts_that_are_compiled_as_one_graph_get_their_gradient`, `test_experts_that_arrive_with_a_placement_get_their_gradient` and `test_submit_does_not_wait_for_the_expert_function` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -23,3 +23,7 @@ One more call, only in those cases. For randomness from outside PyTorch, see CN8
 ## Test
 
 `test_backward_through_dropout_of_a_small_adapter_raises` and `test_random_numbers_of_another_thread_do_not_fail_backward` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -27,3 +27,7 @@ One query of an outcome after each barrier step, which can exceed the call's tim
 ## Test
 
 `test_rejection_in_a_backward_pass_fails_one_call`, `test_calls_stay_paired_if_one_rank_misses_the_outcome_of_a_backward_pass` and `test_synchronize_raises_the_failure_of_a_dropped_step_after_a_backward_pass` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer takes a barrier step after a backward pass ([iterations](../iterations.md)). That step is deleted, with the tests of its mechanism.

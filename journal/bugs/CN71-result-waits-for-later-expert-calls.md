@@ -1,4 +1,4 @@
-# CN71: the result of a finished step waits for the expert calls of later steps (partly open)
+# CN71: the result of a finished step waits for the expert calls of later steps
 
 ## Found by
 
@@ -15,6 +15,11 @@ Queued calls also overtook it, since the thread that released the slot could tak
 
 ## Fix
 
+No call searches for parameters any more ([gradients](../gradients.md)), so reading a result never calls the expert function. The price is the design that was rejected below:
+with gradients enabled, the outputs of a worker with `tensors=True` always require gradients, so that `backward` can raise.
+
+## In version 0.4.0
+
 In part. A waiting thread gets the slot before the one that has released it, and the trace keeps it for all experts. So a result no longer waits for queued calls.
 
 The wait for a running call is open, and `torch.no_grad()` avoids it. CN55's fix stays, since without it experts silently get no gradient.
@@ -28,11 +33,10 @@ A trace without a slot passes this bug's test, but exceeds `expert_concurrency`:
 No order of the calls avoids all of these. Only a call of the function shows whether the output requires gradients. A step that uses only other workers' experts can finish while a call that began before its `submit` has the only slot. Its result must then wait, exceed the limit, or guess.
 Raising `OutcomeUnknown` at the timeout was considered and not built: `done` and `result(timeout=0)` would then deny a step that `synchronize` has acknowledged.
 
-## Cost
+## Cost in version 0.4.0
 
 One more lock in each expert call with `tensors=True`.
 
 ## Test
 
-`test_result_of_a_finished_step_does_not_wait_for_a_later_one` in `tests/pytorch/test_python_torch_exchange_gradients.py`, an expected failure with gradients enabled.
-`test_result_of_a_finished_step_does_not_wait_for_queued_expert_calls` shows the fixed part.
+`test_result_of_a_finished_step_does_not_wait_for_a_later_one` and `test_backward_without_trainable_names_the_option` in `tests/pytorch/test_python_torch_exchange_gradients.py`.

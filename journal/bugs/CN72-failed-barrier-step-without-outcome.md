@@ -23,3 +23,7 @@ One more call fails, also if all ranks have missed the outcome. Its query can ex
 ## Test
 
 `test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step`, `test_interrupt_in_a_barrier_step_that_commits_fails_one_call` and `test_join_after_a_barrier_step_without_an_outcome_fails_no_further_call` in `tests/pytorch/test_python_torch_exchange_gradients.py`. As an expected failure, the first one required the next call to succeed, whose index the rank has already used. It now requires the exact sequence of failed and correct batches, the same on both ranks.
+
+## Superseded
+
+`exchange` no longer takes a barrier step after a backward pass ([iterations](../iterations.md)). That step is deleted, with the tests of its mechanism.

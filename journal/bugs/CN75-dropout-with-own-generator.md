@@ -24,3 +24,7 @@ The first backward pass imports `torch._dynamo`, which takes 1 to 2 s.
 ## Test
 
 `test_backward_through_dropout_of_a_small_adapter_raises` and `test_backward_through_dropout_with_a_forked_generator_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -1,4 +1,4 @@
-# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient (partly open)
+# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient
 
 ## Found by
 
@@ -14,6 +14,10 @@ The outputs of two calls are equal, and the detector saw only PyTorch's random o
 
 ## Fix
 
+A differentiable `exchange` runs the expert function once, on the caller's thread, within the caller's autograd graph ([gradients](../gradients.md)). Nothing is repeated, so the gradient is that of the forward pass's random numbers, and the detector is deleted.
+
+## In version 0.4.0
+
 The backward pass compares the autograd graphs of two more calls: their operations, and checksums of the values that they save.
 If these differ, it compares the gradients of two further calls, for each parameter and the rows, and raises if one differs by more than 2^-7, or 2^-4 if the outputs differ too.
 
@@ -28,12 +32,12 @@ PyTorch's reentrant checkpoint hides its graph and rejects `autograd.grad`, so t
 Custom backward functions in float16 got the scale 2^-8, and a second backward pass with the opposite sign to subtract what the first had accumulated.
 In a 16-bit buffer, the two rounded a deterministic function's gradient away, with relative errors of 0.4 to 3.4. That was undone.
 
-## Cost
+## Cost in version 0.4.0
 
 Two more calls of the expert function in each backward pass of `exchange`. If their graphs differ, two more calls and two backward passes, which hooks other than those of parameters see (JB69). Not run on a GPU.
 A reentrant checkpoint costs one more call, and its first use wraps `CheckpointFunction.apply`.
 
-## What remains
+## What remained in version 0.4.0
 
 No comparison of calls sees a random choice that is the same in all of them, so a rare one from outside PyTorch raises only in some backward passes.
 The compared gradients are zero in a custom or compiled backward function in float16, so a random one raises nothing.
@@ -41,6 +45,4 @@ Another library's reentrant checkpoint still hides its graph, as does PyTorch's 
 
 ## Test
 
-`test_backward_through_numpy_dropout_of_a_new_adapter_raises`, `test_backward_through_a_random_gradient_raises` and `test_unused_saved_values_change_no_gradient`
-are in `tests/pytorch/test_python_torch_exchange_gradients.py`. So is `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises`.
-`test_backward_through_a_random_gradient_in_float16_raises`, `test_backward_through_numpy_dropout_behind_an_unconverted_checkpoint_raises`, `test_backward_after_a_rare_random_choice_of_the_forward_pass_raises` and `test_backward_through_a_random_function_without_comparable_gradients_raises` are expected failures.
+`tests/pytorch/test_python_torch_random_experts.py` compares 14 kinds of random experts with plain PyTorch, bit for bit.

@@ -24,3 +24,7 @@ None.
 ## Test
 
 `test_unused_generator_of_an_operation_does_not_fail_backward` and `test_backward_through_rare_dropout_in_an_operation_raises` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -25,3 +25,7 @@ One function object for each expert call, and one copy of the outputs in each ca
 ## Test
 
 `test_reused_output_is_copied_before_another_call_can_begin` and `test_function_that_reuses_its_output_without_gradients_is_not_random` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

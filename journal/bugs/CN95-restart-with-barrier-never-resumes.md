@@ -1,4 +1,4 @@
-# CN95: a job with a collective never resumes if it restarts without `synchronize` (open)
+# CN95: a job with a collective never resumes if it restarts without `synchronize`
 
 ## Found by
 
@@ -14,6 +14,10 @@ An `exchange` has early outputs without its peers' calls, so the other rank had 
 
 ## Fix
 
+`run_iteration` ([iterations](../iterations.md)) repeats its entry step after a failure of an earlier attempt, and that step pairs only with other entries. The argument below still holds for a job without a scope, which must call `synchronize`.
+
+## In version 0.4.0
+
 None. To resume, the late rank's n-th call must pair with a later one of its peer, since the collective keeps the two n-th calls from overlapping.
 But a job that continues with the same sequence of calls makes the same calls, with the same outcomes, for as many timeouts as its rank stays late. Its n-th calls must pair.
 So any rule that resumes the first job after some number of failures pairs different calls of the second.
@@ -26,11 +30,11 @@ A prototype synchronized after a client's second failure. The job resumed, but i
 
 A failure with `JOIN` was not built. It would break a job that continues and never replaces a process, and so needs no handler for that reason.
 
-## Cost
+## Cost in version 0.4.0
 
 Such a job must call `synchronize` after each failure.
 
 ## Test
 
-`test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank` in `tests/client/test_python_restarts.py`, an expected failure.
-`test_ranks_that_continue_stay_paired_after_repeated_timeouts` is the second job, which the prototype failed.
+`test_pipelined_job_with_a_barrier_resumes_after_a_late_rank` in `tests/client/test_python_iterations.py`.
+`test_ranks_that_continue_stay_paired_after_repeated_timeouts` in `tests/client/test_python_restarts.py` is the second job, which the prototype failed.

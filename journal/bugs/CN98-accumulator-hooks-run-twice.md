@@ -1,4 +1,4 @@
-# CN98: a backward pass through `exchange` runs the hooks of an expert's accumulator twice (partly open)
+# CN98: a backward pass through `exchange` runs the hooks of an expert's accumulator twice
 
 ## Found by
 
@@ -14,6 +14,10 @@ Since CN19, the experts' parameters are inputs of the call. The nested backward 
 
 ## Fix
 
+A differentiable `exchange` runs the expert function once, on the caller's thread, within the caller's autograd graph ([gradients](../gradients.md)). There is no nested backward pass, and no hook is wrapped.
+
+## In version 0.4.0
+
 The backward function returns their gradients to the caller's pass, where that is equivalent.
 
 It is not with a tensor hook, or with a custom backward function, which may read `grad`. Those keep the nested pass, and the caller's pass skips the parameter's Python hooks if it has no gradient, as it does for an expert without tokens.
@@ -21,7 +25,7 @@ A multi-gradient hook counts such calls, so only its callback is skipped.
 
 The C++ hooks of `DistributedDataParallel` cannot be skipped, so a call within its forward pass always returns the gradients.
 
-## What remains
+## What remained in version 0.4.0
 
 Without `static_graph=True`, it raises with a reentrant checkpoint. One within the expert rejects `autograd.grad`. One around the call repeats it outside that forward pass, so an expert that keeps the nested pass runs the hooks twice.
 
@@ -34,11 +38,11 @@ A failed pass leaves one prehook on an accumulator that the user holds, if its p
 
 The first form accumulated the gradient of a parameter with a post-accumulate hook directly, which skipped its prehooks. It also returned gradients in a dtype that the parameter no longer had.
 
-## Cost
+## Cost in version 0.4.0
 
 One more traversal of the experts' graph in each backward pass, and a wrapper around each hook during it. Not run on a GPU.
 A multi-gradient hook whose tensors get their gradients in different nested passes runs once for each. One of an expert without tokens does not run if all its gradients are `None`.
 
 ## Test
 
-`tests/pytorch/test_python_torch_accumulator_hooks.py`. `test_distributed_data_parallel_may_contain_the_experts` and `test_hook_runs_once_under_compiled_autograd` have the expected failures.
+`test_distributed_data_parallel_may_contain_the_experts` and the tests of compiled autograd in `tests/pytorch/test_python_torch_accumulator_hooks.py`.

@@ -16,16 +16,19 @@ Early outputs counted as a known outcome, which exempts later queries from marki
 
 ## Fix
 
+`run_iteration` ([iterations](../iterations.md)) needs no handler to run: the interrupted rank's next entry step cannot pair with the others' calls of the old iteration. Outside a scope, Ctrl-C counts as an exception of the caller's own code, and needs `reject_step`.
+
+## In version 0.4.0
+
 A wait for a step that has blocked ends with an interrupt check, and so does `get_outcome`. An interrupt marks the next call even if the
 step has completed. Early outputs resolve only the queries that preceded them.
 
-## Cost
+## Cost in version 0.4.0
 
 On Python's main thread, such a wait acquires the GIL once more. The native client cannot see an interrupt that arrives after that check;
 the Python package records it (JB66). No handler covers the first and last instructions of a call, so an interrupt there is like one in the caller's own code.
 
 ## Test
 
-`test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails` and `test_early_outputs_do_not_resolve_a_later_timeout_of_a_query` in
-`tests/client/test_python_restarts.py`.
-The expected failure `test_interrupt_at_the_return_of_a_call_fails_the_next_step` in `tests/client/test_python_restarts.py` shows what remains.
+`test_interrupt_outside_of_all_handlers_fails_the_iteration` in `tests/client/test_python_iterations.py`.
+`test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails` and `test_early_outputs_do_not_resolve_a_later_timeout_of_a_query` in `tests/client/test_python_restarts.py`.

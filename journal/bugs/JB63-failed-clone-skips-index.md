@@ -25,3 +25,7 @@ They clone them inside it, before the step that follows a backward pass, so that
 ## Test
 
 `test_failure_to_clone_the_inputs_fails_the_step_of_the_peer` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

@@ -24,3 +24,7 @@ The C++ API has one more method, `PendingStep::IsCommitted`.
 ## Test
 
 `test_expired_outcome_of_a_barrier_step_fails_no_further_call` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer takes a barrier step after a backward pass ([iterations](../iterations.md)). That step is deleted, with the tests of its mechanism.

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `test_comparison_of_gradients_calls_no_hook_of_a_parameter` in `tests/pytorch/test_python_torch_exchange_gradients.py`.
+
+## Superseded
+
+`exchange` no longer probes or repeats the expert function, or copies its inputs ([gradients](../gradients.md)). This fix is deleted, with the tests of its mechanism.

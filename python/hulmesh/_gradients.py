@@ -9,8 +9,8 @@ import torch
 from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, RankLost, StepFailed
 
 Tensors: TypeAlias = list[torch.Tensor]  # One per rank of the caller.
-# Takes the gradients of the outputs and the saved tensors, and returns those of the inputs.
-BackwardFunction: TypeAlias = Callable[[Tensors, Tensors], Sequence[torch.Tensor | None]]
+# Takes the gradients of the outputs, and returns those of the inputs.
+BackwardFunction: TypeAlias = Callable[[Tensors], Sequence[torch.Tensor | None]]
 
 # A float32 is the exact sum of this many BF16 values.
 _BF16_PARTS_PER_FLOAT = 3
@@ -37,12 +37,12 @@ class RepeatedRoute(Protocol):
 class _RecordedCall(torch.autograd.Function):
     @staticmethod
     def forward(
-        context: Any, run_backward: BackwardFunction, outputs: Tensors, saved: Tensors, *inputs: Any
+        context: Any, run_backward: BackwardFunction, outputs: Tensors, *inputs: Any
     ) -> tuple[torch.Tensor, ...]:
         context.run_backward = run_backward
-        # Activation checkpointing repeats the forward pass when a saved tensor is first read. The
+        # Activation checkpointing repeats the forward pass when a saved tensor is first read. This
         # empty one makes that the same point in the sequence of steps on all ranks.
-        context.save_for_backward(torch.empty(0), *saved)
+        context.save_for_backward(torch.empty(0))
         return tuple(output.detach() for output in outputs)
 
     @staticmethod
@@ -50,10 +50,10 @@ class _RecordedCall(torch.autograd.Function):
         # The error of `once_differentiable` is outside the paths that `autograd.grad` follows.
         if torch.is_grad_enabled():
             raise Error("a Hulmesh call has no second derivative, so create_graph must be False")
-        saved = list(context.saved_tensors[1:])
-        results = context.run_backward(list(gradients), saved)
-        pairs = zip(results, context.needs_input_grad[3:], strict=True)
-        return None, None, None, *(result if is_needed else None for result, is_needed in pairs)
+        _ = context.saved_tensors
+        results = context.run_backward(list(gradients))
+        pairs = zip(results, context.needs_input_grad[2:], strict=True)
+        return None, None, *(result if is_needed else None for result, is_needed in pairs)
 
 
 def make_link() -> torch.Tensor:
@@ -61,21 +61,16 @@ def make_link() -> torch.Tensor:
     return torch.empty(0, device="cpu")  # The caller may have set another default device.
 
 
-def record_call(
-    inputs: Sequence[Any],
-    outputs: Tensors,
-    run_backward: BackwardFunction,
-    saved: Sequence[Any] = (),
-) -> Tensors:
+def record_call(inputs: Sequence[Any], outputs: Tensors, run_backward: BackwardFunction) -> Tensors:
     """Returns `outputs` as the results of an autograd operation on `inputs`."""
     with torch.enable_grad():  # The mode at the call counts, not that at the use of its result.
-        return list(_RecordedCall.apply(run_backward, outputs, list(saved), *inputs))
+        return list(_RecordedCall.apply(run_backward, outputs, *inputs))
 
 
 def record_missing_gradient(inputs: Sequence[Any], outputs: Tensors, reason: str) -> Tensors:
     """Returns `outputs` such that `backward` through them raises."""
 
-    def raise_error(gradients: Tensors, saved: Tensors) -> NoReturn:
+    def raise_error(gradients: Tensors) -> NoReturn:
         raise Error(f"backward reached a Hulmesh call that has no gradient: {reason}")
 
     return record_call(inputs, outputs, raise_error)
@@ -136,7 +131,7 @@ def record_dispatch(
     """
     count = len(local_slots)
 
-    def run_backward(gradients: Tensors, saved: Tensors) -> Tensors:
+    def run_backward(gradients: Tensors) -> Tensors:
         row_gradients, weight_gradients = gradients[:count], gradients[count:-1]
         hidden_size, top_k = row_gradients[0].shape[1], local_slots[0].shape[1]
         with _share_errors(route):
@@ -164,7 +159,7 @@ def record_combine(
     if there is one term per row."""
     is_last = dispatch_link is None
 
-    def run_backward(gradients: Tensors, saved: Tensors) -> list[torch.Tensor | None]:
+    def run_backward(gradients: Tensors) -> list[torch.Tensor | None]:
         with _share_errors(route):
             received = route.dispatch_rows(gradients)
         if is_last:

@@ -2,8 +2,8 @@
 
 import contextlib
 import time
-from typing import Any
 
+from hulmesh._job import Job
 from hulmesh.errors import (
     Error,
     FailureReason,
@@ -36,7 +36,7 @@ class Iteration:
     counterpart. The client keeps no state, so a scope that skips `__exit__` affects no later one.
     """
 
-    def __init__(self, job: Any, index: int, allow_lost_ranks: bool, timeout: float) -> None:
+    def __init__(self, job: Job, index: int, allow_lost_ranks: bool, timeout: float) -> None:
         self._job = job
         self._index = self._next_index = index
         self._allow_lost_ranks = allow_lost_ranks
@@ -46,6 +46,7 @@ class Iteration:
         try:
             self._job.synchronize(timeout=self._timeout)
             self._check_lost_ranks(self._take_entry_step())
+            self._job._backward_state.may_have_stale_experts = False
         except _STEP_ERRORS as error:
             self._discard_errors()
             raise self._make_error(error) from error
@@ -100,7 +101,7 @@ class Iteration:
     def _abort(self, error: BaseException) -> None:
         """Fails the other ranks' next step, so that they do not wait for their timeout."""
         with contextlib.suppress(Error):  # The client may be closed.
-            self._job._discard_backward_step()
+            self._job._backward_state.discard_open_step()
             if not isinstance(error, StepFailed):
                 reason = f"iteration {self._index} raised {error!r}"
                 self._job.reject_step(reason, timeout=self._timeout)

@@ -1,10 +1,7 @@
 """The exceptions of Hulmesh. They can be pickled, so they may cross process boundaries."""
 
 import enum
-from typing import TYPE_CHECKING, NamedTuple
-
-if TYPE_CHECKING:
-    from hulmesh.results import StepResult
+from typing import Any, NamedTuple
 
 
 class StepTicket(NamedTuple):
@@ -83,9 +80,9 @@ class IterationFailed(Error):
 
 
 class TokensRefused(Error):
-    """Some tokens needed an unavailable expert. `result` has the others."""
+    """Some tokens needed an unavailable expert. `result`, a StepResult, has the others."""
 
-    def __init__(self, message: str, result: "StepResult") -> None:
+    def __init__(self, message: str, result: Any) -> None:
         super().__init__(message, result)
         self.result = result
 

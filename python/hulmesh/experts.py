@@ -2,17 +2,14 @@
 
 import contextlib
 import logging
-import math
-import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from hulmesh import _native
-from hulmesh._arrays import Array, Rows, borrow_bf16_rows, unpack_rows
+from hulmesh._arrays import Array, Rows, borrow_bf16_rows, is_tensor, unpack_rows
 from hulmesh._devices import Device, copy_to_device, copy_to_host
-from hulmesh.errors import Unavailable
+from hulmesh.errors import InvalidArgument
 
 # Takes layer, expert and rows.
 ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
@@ -21,8 +18,6 @@ BatchedExpertFunction: TypeAlias = Callable[[int, list[int], list[int], Rows], A
 # Takes a rank and lists of experts.
 PlacementFunction: TypeAlias = Callable[[int, list[list[int]]], object]
 ReplicaFunction: TypeAlias = Callable[[int, _native.ReplicaStatus], None]
-
-_DROP_FUNCTION_INDEX = 2
 
 _logger = logging.getLogger("hulmesh")
 
@@ -36,22 +31,28 @@ class Worker:
     weight_functions: list[Callable[..., object] | None]  # Prepare, load, drop, check replicas.
     as_tensor: bool
     device: Device  # Of the rows that the expert function gets.
-    concurrency: int
+    is_trainable: bool  # The expert function runs on the caller's thread, and serves no other job.
 
     def __post_init__(self) -> None:
-        self.drop_lock = threading.Lock()  # Held by `drop_fn`, and by calls outside of steps.
-        self._call_slots = threading.Semaphore(self.concurrency)
-        self._waiter_lock = threading.Lock()  # Held by the thread that gets the next free slot.
+        if self.expert_fn is not None and self.batched_expert_fn is not None:
+            raise InvalidArgument("expert_fn and batched_expert_fn are both set; pass one of them")
+        if self.is_trainable and any(self.weight_functions):
+            raise InvalidArgument(
+                "trainable=True fixes the placement; pass no placement_fn, load_fn or drop_fn"
+            )
         self._stream = None
         if self.device is not None:
             import torch
 
             self._stream = torch.cuda.current_stream(self.device)
 
-    def has_experts(self) -> bool:
-        return self.expert_fn is not None or self.batched_expert_fn is not None
+    def is_serving(self) -> bool:
+        has_function = self.expert_fn is not None or self.batched_expert_fn is not None
+        return has_function and not self.is_trainable
 
     def set_callbacks(self, options: _native.ClientOptions) -> None:
+        if self.is_trainable:
+            return
         options.set_expert_callbacks(
             None if self.expert_fn is None else self._run_experts,
             None if self.batched_expert_fn is None else self._run_experts,
@@ -62,25 +63,7 @@ class Worker:
         self.expert_fn = self.batched_expert_fn = None
         self.weight_functions = []
 
-    def wait_for_caller_stream(self) -> None:
-        """The caller may have enqueued an update of the experts on another stream than theirs."""
-        if self.device is not None:
-            import torch
-
-            torch.cuda.current_stream(self.device).synchronize()
-
-    @contextlib.contextmanager
-    def reserve_call(self, timeout: float) -> Iterator[None]:
-        """Applies `concurrency`, also to the calls that the native client does not make."""
-        if not self._acquire_slot(min(timeout, threading.TIMEOUT_MAX)):
-            raise Unavailable(f"other calls of the expert function have not ended in {timeout=}")
-        try:
-            with self._use_stream():
-                yield
-        finally:
-            self._call_slots.release()
-
-    def call_function(self, layer: int, experts: Any, rows: Rows) -> Array:
+    def _call_function(self, layer: int, experts: Any, rows: Rows) -> Array:
         """`experts` is one expert, or a pair of lists: the experts and their row counts. `rows` and
         the result are on the host."""
         rows = copy_to_device(rows, self.device)
@@ -89,35 +72,35 @@ class Worker:
         assert self.batched_expert_fn is not None
         return copy_to_host(self.batched_expert_fn(layer, experts[0], experts[1], rows))[0]
 
-    def get_differentiable_function(self, timeout: float) -> BatchedExpertFunction | None:
-        if not self.as_tensor or not self.has_experts():
-            return None
+    def compute_outputs(
+        self, layer: int, experts: list[int], row_counts: list[int], rows: Rows
+    ) -> Array:
+        """Calls the expert function of a trainable client, as a BatchedExpertFunction."""
         import torch
 
-        def compute_output(layer: int, experts: Any, rows: Rows) -> Array:
-            """Copies an output without a graph, whose memory the function's next call may reuse."""
-            output = torch.as_tensor(self.call_function(layer, experts, rows), device="cpu")
-            return output if output.requires_grad else output.clone()
+        def compute_output(argument: Any, part: Rows) -> Array:
+            output = self._call_function(layer, argument, part)
+            shape = (part[0] if isinstance(part, tuple) else part).shape
+            if not is_tensor(output) or output.dtype != torch.bfloat16 or output.shape != shape:
+                raise InvalidArgument(
+                    f"the output of the expert function is a {type(output).__name__} with dtype "
+                    f"{getattr(output, 'dtype', None)} and shape {getattr(output, 'shape', None)}; "
+                    f"expected a torch.bfloat16 tensor of shape {list(shape)}"
+                )
+            return output
 
-        def run_experts(layer: int, experts: list[int], row_counts: list[int], rows: Rows) -> Array:
-            with self.reserve_call(timeout):
-                if self.expert_fn is None:
-                    return compute_output(layer, (experts, row_counts), rows)
-                pairs = zip(experts, rows.split(row_counts), strict=True)
-                outputs = [compute_output(layer, *pair) for pair in pairs]
-            return torch.cat(outputs)
-
-        return run_experts
-
-    def _acquire_slot(self, timeout: float) -> bool:
-        """With a semaphore alone, a thread can release a slot and take it before a waiting one."""
-        start_time = time.monotonic()
-        if not self._waiter_lock.acquire(timeout=timeout):
-            return False
-        try:
-            return self._call_slots.acquire(timeout=timeout - (time.monotonic() - start_time))
-        finally:
-            self._waiter_lock.release()
+        if self.batched_expert_fn is not None:
+            return compute_output((experts, row_counts), rows)
+        if self.expert_fn is None:
+            raise InvalidArgument(f"experts {experts} have tokens, but the client has no expert_fn")
+        if isinstance(rows, tuple):
+            parts = list(zip(*(each.split(row_counts) for each in rows), strict=True))
+        else:
+            parts = rows.split(row_counts)
+        # The function's next call may reuse the memory of its output.
+        return torch.cat(
+            [compute_output(*each).clone() for each in zip(experts, parts, strict=True)]
+        )
 
     def _use_stream(self) -> contextlib.AbstractContextManager[Any]:
         """A new thread has the default stream, which is unordered with the caller's."""
@@ -131,11 +114,8 @@ class Worker:
         def call_function(rank: int, argument: Any) -> None:
             function = self.weight_functions[index]
             assert function is not None
-            lock: Any = (
-                self.drop_lock if index == _DROP_FUNCTION_INDEX else contextlib.nullcontext()
-            )
             try:
-                with lock, self._use_stream():
+                with self._use_stream():
                     function(rank, argument)
             except Exception:
                 _logger.exception("rank %d failed to change its experts", rank)
@@ -164,9 +144,8 @@ class Worker:
                     torch.get_num_threads()
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
             row_count = (rows[0] if is_fp8 else rows).shape[0]
-            # The function may reuse its output, so its next call must wait for the copy.
-            with self.reserve_call(math.inf) if self.as_tensor else contextlib.nullcontext():
-                output = self.call_function(layer, experts, rows)
+            with self._use_stream():
+                output = self._call_function(layer, experts, rows)
                 name = "the output of the expert function"
                 store_output(borrow_bf16_rows(output, name, row_count, hidden_size))
         except Exception:

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, TypeAlias, TypeVar, cast
 
 import numpy as np
 
@@ -11,9 +11,11 @@ from hulmesh import _native
 from hulmesh._arrays import Array, Rows, convert_from_numpy, view_bf16_rows
 from hulmesh._devices import Device, copy_to_device
 from hulmesh._torch_support import run_eagerly
-from hulmesh.errors import FailureReason, RankLost, StepFailed, TokensRefused
+from hulmesh.errors import FailureReason, RankLost, TokensRefused
 
 _Result = TypeVar("_Result")
+# Makes the outputs of all ranks differentiable.
+GradientRecorder: TypeAlias = Callable[[dict[int, "RankResult"]], None]
 
 
 class OutputFormat(NamedTuple):
@@ -21,10 +23,8 @@ class OutputFormat(NamedTuple):
 
     settings: _native.ClusterSettings
     as_tensor: bool
-    # Makes the outputs of all ranks differentiable.
-    record_gradient: Callable[[dict[int, "RankResult"]], None] | None = None
+    record_gradient: GradientRecorder | None = None
     devices: Mapping[int, Device] | None = None  # By rank; None if all results stay on the host.
-    record_join: Callable[[], None] | None = None  # Called if the call raises FailureReason.JOIN.
 
 
 class RankResult:
@@ -148,10 +148,6 @@ def call_with_refusals(
     """Returns the result of `call`, and converts the native result of its TokensRefused."""
     try:
         return call()
-    except StepFailed as failure:
-        if failure.reason == FailureReason.JOIN and output_format.record_join is not None:
-            output_format.record_join()
-        raise
     except TokensRefused as error:
         message, native = str(error), cast(_native.StepResult, error.result)
     raise TokensRefused(message, StepResult(native, output_format, early_outputs))

@@ -5,26 +5,23 @@ import copy
 import sys
 import threading
 from collections.abc import Iterator, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from hulmesh import _native
+from hulmesh._arguments import convert_seconds
 from hulmesh._arrays import Array, borrow_bf16_rows, convert_from_numpy, unpack_rows
-from hulmesh._devices import copy_to_device, copy_to_host
-from hulmesh._torch_support import needs_gradient, run_eagerly
-from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, StepTicket, TokensRefused
-from hulmesh.results import OutputFormat, ReceivedTokens, StepResult, wait_for_result
-
-if TYPE_CHECKING:
-    from hulmesh._client_gradients import TwoCallRecorder
-
-
-def convert_seconds(timeout: Any) -> float:
-    try:
-        return float(timeout)
-    except (TypeError, ValueError, OverflowError):
-        raise InvalidArgument(f"timeout={timeout!r} is not a number of seconds") from None
+from hulmesh._devices import copy_to_device
+from hulmesh._torch_support import run_eagerly
+from hulmesh.errors import Error, OutcomeUnknown, StepTicket, TokensRefused
+from hulmesh.results import (
+    GradientRecorder,
+    OutputFormat,
+    ReceivedTokens,
+    StepResult,
+    wait_for_result,
+)
 
 
 def is_interrupt(error: BaseException) -> bool:
@@ -160,7 +157,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
         self._native = native
         self._format = output_format
         self._lock = threading.Lock()
-        self._recorder: TwoCallRecorder | None = None
+        self._recorder: Any = None  # The TwoCallRecorder of a dispatch with gradients.
         self._received = {
             rank: ReceivedTokens(
                 x=unpack_rows(rows, is_fp8, settings.hidden_size, as_tensor),
@@ -199,23 +196,19 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
             )
 
     def _submit_combine(
-        self, client: _native.Client, terms: Mapping[int, Array], timeout: float | None
+        self,
+        client: _native.Client,
+        terms: Mapping[int, Array],
+        timeout: float | None,
+        record_gradient: GradientRecorder | None,
     ) -> PendingStep:
         hidden_size = self._format.settings.hidden_size
-        terms = {rank: copy_to_host(rows)[0] for rank, rows in terms.items()}
         entries = [
             (rank, borrow_bf16_rows(rows, f"rank {rank}: terms", None, hidden_size))
             for rank, rows in terms.items()
         ]
         output_format = self._format
-        link = None if self._recorder is None else self._recorder.dispatch_link
-        if needs_gradient((link, *terms.values())):
-            from hulmesh._client_gradients import prepare_combine
-
-            record_gradient = prepare_combine(self._recorder, terms)
+        if record_gradient is not None:
             output_format = output_format._replace(as_tensor=True, record_gradient=record_gradient)
         with self._lock:
-            step = PendingStep(client.submit_combine(self._native, entries, timeout), output_format)
-        if self._recorder is not None:
-            self._recorder.set_call_index(step.ticket.call_index)
-        return step
+            return PendingStep(client.submit_combine(self._native, entries, timeout), output_format)

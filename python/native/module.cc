@@ -61,8 +61,6 @@ void BindRequests(ClientClass& client_class) {
             return client.GetPlacement(ConvertTimeout(timeout));
           },
           ReleaseGil())
-      .def("get_unconfirmed_placement", &internal::ClientAccess::GetUnconfirmedPlacement,
-           ReleaseGil())
       .def(
           "apply_placement",
           [](Client& client, const PlacementMap& placement, Seconds timeout) {

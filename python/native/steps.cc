@@ -224,8 +224,6 @@ void BindPendingStep(py::module_& module) {
           "record_interrupt", [](Pending& pending) { pending.step.RecordInterrupt(); },
           ReleaseGil())
       .def(
-          "is_committed", [](Pending& pending) { return pending.step.IsCommitted(); }, ReleaseGil())
-      .def(
           "wait_for_outputs",
           [](Pending& pending, double seconds) {
             return pending.step.WaitForOutputs(Timeout(seconds));

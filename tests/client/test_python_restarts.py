@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import signal
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -162,36 +161,6 @@ def test_job_with_a_barrier_resumes_after_a_rank_sees_a_failure_one_pass_late(
         first, second = pool.map(run_passes, clients)
     assert first == second
     assert 6 in first
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN95")
-def test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank(clients):
-    barrier, has_peer_failed = threading.Barrier(2, timeout=60), threading.Event()
-
-    def run_passes(client):
-        steps = {}
-        for attempt in range(5):
-            try:
-                for call in range(3):
-                    if (client.ranks, attempt, call) == ([0], 0, 1):
-                        has_peer_failed.wait(60)
-                    step = client.submit({}, timeout=3, label=call)
-                    step.get_outputs()
-                steps[attempt] = step.result().step
-            except hulmesh.OutcomeUnknown as error:
-                client.get_outcome(error)
-            except hulmesh.StepFailed:
-                pass
-            has_peer_failed.set()
-            barrier.wait()
-        return steps
-
-    with ThreadPoolExecutor(2) as pool:
-        first, second = pool.map(run_passes, clients)
-    for client in clients:
-        client.close(wait=False)
-    assert first == second
-    assert 4 in first
 
 
 @pytest.mark.parametrize("second_layer", [0, 1])
@@ -597,22 +566,3 @@ def test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited(clus
             next_launch.start_call("exchange", {})
             with pytest.raises(hulmesh.StepFailed, match="join"):
                 step.result()
-
-
-@pytest.mark.xfail(strict=False, reason="JB62: no handler covers the return of a call")
-def test_interrupt_at_the_return_of_a_call_fails_the_next_step(clients):
-    def interrupt_return(frame, event, argument):
-        if (event, frame.f_code.co_name) == ("return", "exchange"):
-            raise KeyboardInterrupt
-
-    client, peer = clients
-    peer_step = peer.submit({})
-    try:
-        with pytest.raises(KeyboardInterrupt):
-            sys.setprofile(interrupt_return)
-            client.exchange({})
-    finally:
-        sys.setprofile(None)
-    peer_step.result()
-    client.synchronize()
-    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")

@@ -81,5 +81,4 @@ with hulmesh.connect(sys.argv[1], [0], expert_fn=run_expert, tensors=True) as cl
     client.exchange({0: (torch.ones(1, 64).bfloat16(), [[0, -1, -1, -1]], torch.ones(1, 4))})
 """
     with start_small_cluster("1x1x1", expert_mode="client") as cluster:
-        # One call for the token, and one for each expert to find its parameters.
-        assert run_script(script, cluster.state_dir).stdout.split() == ["0"] * 17
+        assert run_script(script, cluster.state_dir).stdout.split() == ["0"]

@@ -24,11 +24,14 @@ class ScalingLayer(torch.nn.Module):
         self.input_scale = torch.nn.Parameter(torch.ones(64))
         self.before_expert_call = lambda: None
         self.multiply = torch.mul
-        self.client = cluster.connect(tensors=True, expert_fn=self.run_expert)
+        self.client = cluster.connect(trainable=True, expert_fn=self.run_expert)
 
     def run_expert(self, layer, expert, rows):
         self.before_expert_call()
         return self.multiply(rows, self.weight.bfloat16())
+
+    def run_plain_layer(self, x):
+        return self.run_expert(0, 0, (x * self.input_scale).bfloat16())
 
     def forward(self, x, expert=0):
         rows = (x * self.input_scale).bfloat16()
@@ -74,7 +77,7 @@ def configure_expert(layer, kind):
         layer.multiply = torch.compile(lambda rows, weight: rows * weight, backend="aot_eager")
     elif kind == "checkpoint":
         layer.multiply = lambda rows, weight: run_with_checkpoint(torch.mul, rows, weight)
-    elif kind == "branch":  # The row of zeros does not reach the parameter.
+    elif kind == "branch":  # A row of zeros would not reach the parameter.
         layer.multiply = lambda rows, weight: rows * weight if rows.any() else rows
     elif kind == "bias_branch":
         bias = torch.zeros(64, dtype=torch.bfloat16, requires_grad=True)
@@ -109,23 +112,9 @@ def train_data_parallel_layer(cluster, kind, has_outer_checkpoint):
     assert layer.weight.grad.tolist() == [3] * 64, kind
 
 
-RAISES_IN_REDUCER = pytest.mark.xfail(strict=True, reason="CN98: the reducer's hook runs twice")
-
-
-@pytest.mark.parametrize(
-    ("kinds", "has_outer_checkpoint"),
-    [
-        (["plain", "tensor_hook", "custom", "compiled", "branch", "bias_branch"], False),
-        (["plain"], True),
-        pytest.param(["checkpoint"], False, marks=RAISES_IN_REDUCER),
-        pytest.param(["tensor_hook"], True, marks=RAISES_IN_REDUCER),
-        pytest.param(["custom"], True, marks=RAISES_IN_REDUCER),
-        pytest.param(["compiled"], True, marks=RAISES_IN_REDUCER),
-        pytest.param(["bias_branch"], True, marks=RAISES_IN_REDUCER),
-    ],
-    ids=str,
-)
-def test_distributed_data_parallel_may_contain_the_experts(kinds, has_outer_checkpoint):
+@pytest.mark.parametrize("has_outer_checkpoint", [False, True])  # CN98
+def test_distributed_data_parallel_may_contain_the_experts(has_outer_checkpoint):
+    kinds = ["plain", "tensor_hook", "custom", "compiled", "checkpoint", "branch", "bias_branch"]
     script = f"""
 sys.path.append("../support")
 from python_support import start_small_cluster
@@ -163,21 +152,23 @@ def test_hook_that_the_expert_function_registers_runs_once(layer):
             handles.pop().remove()
         handles.append(layer.weight.register_hook(lambda gradient: gradient / 2))
 
-    loss = layer(make_rows()).sum()
     layer.before_expert_call = replace_hook
-    loss.backward()
+    layer(make_rows()).sum().backward()
     assert layer.weight.grad.tolist() == [0.5] * 64
 
 
 def test_parameter_with_a_hook_may_be_frozen_after_the_forward_pass(layer):
-    hook, rows = mock.Mock(return_value=None), make_rows()
-    layer.weight.register_post_accumulate_grad_hook(hook)
-    for is_trainable in (True, False):
-        loss = layer(rows).sum()
-        layer.weight.requires_grad_(is_trainable)
-        loss.backward()
-    assert layer.weight.grad.tolist() == [1] * 64 and rows.grad.tolist() == [[4] * 64]
-    assert hook.call_count == 1
+    def run_passes(forward):
+        hook, rows = mock.Mock(return_value=None), make_rows()
+        layer.requires_grad_(True).zero_grad()
+        with layer.weight.register_post_accumulate_grad_hook(hook):
+            for is_trainable in (True, False):
+                loss = forward(rows).sum()
+                layer.weight.requires_grad_(is_trainable)
+                loss.backward()
+        return layer.weight.grad.tolist(), rows.grad.tolist(), hook.call_count
+
+    assert run_passes(layer) == run_passes(layer.run_plain_layer)
 
 
 def test_multi_gradient_hook_runs_for_selected_inputs(layer):
@@ -203,8 +194,7 @@ def test_parameter_that_a_row_of_zeros_does_not_reach_may_be_selected(layer, is_
     assert layer.weight.grad.tolist() == [1] * 64 if is_selected else layer.weight.grad is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN100")
-@pytest.mark.parametrize("method", ["backward", "grad"])
+@pytest.mark.parametrize("method", ["backward", "grad"])  # CN100
 def test_parameter_that_a_row_of_zeros_does_not_reach_may_be_the_only_input(layer, method):
     configure_expert(layer, "branch")
     loss = layer(make_rows()).sum()
@@ -277,10 +267,7 @@ def test_expert_gets_its_gradient_under_compiled_autograd(layer, kind):
     assert layer.weight.grad is not None and layer.weight.grad.tolist() == [1] * 64
 
 
-@pytest.mark.parametrize(
-    "expert",
-    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, reason="CN98: no hook is skipped"))],
-)
+@pytest.mark.parametrize("expert", [0, -1])  # CN98
 def test_hook_runs_once_under_compiled_autograd(layer, expert):
     gradients = []
     layer.weight.register_hook(lambda gradient: gradients.append(gradient))
@@ -295,10 +282,7 @@ def test_hook_runs_once_under_compiled_autograd(layer, expert):
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize(
-    "expert",
-    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=TypeError, reason="CN98"))],
-)
+@pytest.mark.parametrize("expert", [0, -1])  # CN98
 def test_gradients_of_two_calls_are_summed_under_compiled_autograd(layer, expert):
     try:
         with pytest.importorskip("torch._dynamo.config").patch(compiled_autograd=True):
@@ -331,12 +315,16 @@ def test_accumulator_prehook_applies_to_a_parameter_with_a_post_accumulate_hook(
 
 
 def test_parameter_may_change_its_dtype_after_the_forward_pass(layer):
-    data = layer.weight.data
-    layer.weight.data = data.bfloat16()
-    loss = layer(make_rows()).sum()
-    layer.weight.data = data
-    loss.backward()
-    assert layer.weight.grad.dtype == torch.float32
+    def run_pass(forward):
+        layer.zero_grad()
+        data = layer.weight.data
+        layer.weight.data = data.bfloat16()
+        loss = forward(make_rows()).sum()
+        layer.weight.data = data
+        loss.backward()
+        return layer.weight.grad.dtype, layer.weight.grad.tolist()
+
+    assert run_pass(layer) == run_pass(layer.run_plain_layer)
 
 
 def test_hooks_of_an_expert_run_only_if_it_has_tokens(layer):
@@ -365,7 +353,7 @@ def test_backward_pass_under_save_on_cpu_frees_the_activations(cluster, scope):
     x, weight = make_rows(), make_rows()
     batch = (x.bfloat16(), torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
     with (
-        cluster.connect(tensors=True, expert_fn=run_expert) as client,
+        cluster.connect(trainable=True, expert_fn=run_expert) as client,
         contextlib.nullcontext() if scope == "expert" else save_on_cpu(),
     ):
         loss = client.exchange({0: batch})[0].output.sum()
@@ -387,7 +375,7 @@ def test_parameter_may_be_an_empty_placeholder_between_the_passes(cluster):
         return output
 
     batch = (make_rows().bfloat16(), torch.zeros(1, 1, dtype=torch.long), torch.ones(1, 1))
-    with cluster.connect(tensors=True, expert_fn=run_expert) as client:
+    with cluster.connect(trainable=True, expert_fn=run_expert) as client:
         loss = client.exchange({0: batch})[0].output.sum()
         placeholder = weight.data = data
         loss.backward()

@@ -1,6 +1,7 @@
 """`backward` gives exactly the requested gradients of the returned outputs, or raises."""
 
 import contextlib
+import itertools
 import threading
 import time
 from unittest import mock
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import run_script, start_small_cluster, wait_until
+from python_support import run_script, start_small_cluster
 from torch_support import run_thread_ranks, torch
 
 EXPERT_COUNT, HIDDEN_SIZE = 4, 32
@@ -59,6 +60,10 @@ def connect_worker(cluster, function, ranks=None, **options):
     return cluster.connect(ranks, expert_fn=function, tensors=True, model_id="test", **options)
 
 
+def connect_trainer(cluster, function, ranks=None, **options):
+    return cluster.connect(ranks, expert_fn=function, trainable=True, **options)
+
+
 @pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
 @pytest.mark.parametrize("kind", ["eager", "script", "compile", "checkpoint"])
 def test_experts_get_their_gradient_if_the_inputs_are_frozen(cluster, kind):
@@ -72,7 +77,7 @@ def test_experts_get_their_gradient_if_the_inputs_are_frozen(cluster, kind):
         def function(layer, expert, rows):
             return script(torch.tensor(layer), torch.tensor(expert), rows)
 
-    with connect_worker(cluster, function) as client:
+    with connect_trainer(cluster, function) as client:
 
         def run_layer(*batch):
             return client.exchange({0: batch})[0].output
@@ -91,7 +96,7 @@ def test_experts_that_are_compiled_as_one_graph_get_their_gradient(cluster):
     torch.compiler.reset()
     experts = Experts()
     function = torch.compile(experts, backend="aot_eager", fullgraph=True, dynamic=True)
-    with connect_worker(cluster, function) as client:
+    with connect_trainer(cluster, function) as client:
         client.exchange({0: make_batch()})[0].output.sum().backward()
     assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
 
@@ -102,7 +107,7 @@ def test_parameters_that_are_added_after_an_exchange_get_their_gradient(cluster,
         return modules[-1](layer, expert, rows)
 
     modules = [Experts().requires_grad_(False)]
-    with connect_worker(cluster, run_expert) as client:
+    with connect_trainer(cluster, run_expert) as client:
         client.exchange({0: make_batch()})
         if change == "assign":
             modules[0].load_state_dict(Experts().state_dict(), assign=True)
@@ -113,20 +118,9 @@ def test_parameters_that_are_added_after_an_exchange_get_their_gradient(cluster,
     assert_is_close(modules[-1].weights.grad, compute_plain_gradients()[1])
 
 
-def test_experts_that_arrive_with_a_placement_get_their_gradient():
-    def run_expert(layer, expert, rows):
-        return modules[expert](layer, expert, rows)
-
-    modules = [Experts().requires_grad_(expert == 3) for expert in range(EXPERT_COUNT)]
-    flags = {"experts": EXPERT_COUNT, "top_k": 2, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
-    with (
-        start_small_cluster("2x1x1", placement=[range(EXPERT_COUNT)], **flags) as cluster,
-        connect_worker(cluster, run_expert, [0]) as client,
-    ):
-        client.exchange({})
-        client.apply_placement([[0, 1, 2, 3, -1, -1, -1, -1]])
-        client.exchange({0: make_batch()})[0].output.sum().backward()
-    assert_is_close(modules[3].weights.grad[3], compute_plain_gradients()[1][3])
+def test_trainable_client_fixes_the_placement_before_its_first_step(cluster):
+    with connect_trainer(cluster, Experts()) as client, pytest.raises(hulmesh.Error, match="fixed"):
+        client.apply_placement([[3, 2, 1, 0]])
 
 
 def test_submit_does_not_wait_for_the_expert_function(cluster):
@@ -138,14 +132,10 @@ def test_submit_does_not_wait_for_the_expert_function(cluster):
     with connect_worker(cluster, run_expert) as client:
         step = client.submit({0: make_batch()})
         is_submitted.set()
-        step.result()[0].output.sum().backward()
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+        assert_is_close(step.result()[0].output, experts.run_layer(*make_batch()))
 
 
-@pytest.mark.parametrize(
-    "has_gradients",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the trace needs a slot (CN71)"))],
-)
+@pytest.mark.parametrize("has_gradients", [False, True])  # CN71
 def test_result_of_a_finished_step_does_not_wait_for_a_later_one(cluster, has_gradients):
     def run_expert(layer, expert, rows):
         if is_finished.is_set() and not is_running.is_set():
@@ -167,79 +157,100 @@ def test_result_of_a_finished_step_does_not_wait_for_a_later_one(cluster, has_gr
     assert was_read == [True]
 
 
-def test_result_of_a_finished_step_does_not_wait_for_queued_expert_calls(cluster):
-    def run_expert(layer, expert, rows):
-        if is_finished.is_set():
-            call_kinds.append("step" if rows.any() else "trace")
-            if len(call_kinds) == 1:
-                wait_until(lambda: client._worker._call_slots._cond._waiters)
-        return rows
-
-    is_finished = threading.Event()
-    with connect_worker(cluster, run_expert) as client:
-        for _ in range(10):
-            is_finished.clear()
-            call_kinds, step = [], client.submit({0: make_batch()})
-            wait_until(step.done)
-            is_finished.set()
-            client.submit({0: make_batch()})
-            wait_until(call_kinds.copy)
-            step.result()
-            client.synchronize()
-            assert call_kinds[: EXPERT_COUNT + 2] == ["step", *["trace"] * EXPERT_COUNT, "step"]
-
-
-def test_reused_output_is_copied_before_another_call_can_begin(cluster):
-    @contextlib.contextmanager
-    def reserve_and_overwrite(timeout):
-        """Emulates a search for parameters that gets the slot as soon as it is free."""
-        with reserve_call(timeout):
-            yield
-        buffer.zero_()
-
+@pytest.mark.parametrize("connect", [connect_worker, connect_trainer])
+def test_reused_output_is_copied_before_another_call_begins(cluster, connect):
     def run_expert(layer, expert, rows):
         return buffer[: len(rows)].copy_(experts(layer, expert, rows))
 
     experts, batch = Experts(), make_batch()
     buffer = torch.empty_like(batch[0])
-    with connect_worker(cluster, run_expert) as client, torch.no_grad():
-        reserve_call = client._worker.reserve_call
-        client._worker.reserve_call = reserve_and_overwrite
+    with connect(cluster, run_expert) as client:
         assert_is_close(client.exchange({0: batch})[0].output, experts.run_layer(*batch))
 
 
-def test_function_that_reuses_its_output_without_gradients_is_not_random(cluster):
+def test_trainable_expert_function_must_be_differentiable(cluster):
     def run_expert(layer, expert, rows):
-        output = experts(layer, expert, rows)
-        return output if torch.is_grad_enabled() else buffer[: len(rows)].copy_(output)
+        return torch.from_numpy(rows.detach().float().numpy()).bfloat16()
 
-    experts, batch = Experts(), make_batch()
-    buffer = torch.empty_like(batch[0])
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: batch})[0].output.sum().backward()
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+    with connect_trainer(cluster, run_expert) as client:
+        with pytest.raises(hulmesh.Error, match="not a differentiable tensor"):
+            client.exchange({0: make_batch()})
+        with torch.no_grad():
+            assert not client.exchange({0: make_batch()})[0].output.requires_grad
 
 
-def test_expert_function_that_uses_numpy_is_not_recorded(cluster):
+@pytest.mark.parametrize(
+    "convert",
+    [torch.Tensor.float, lambda rows: rows[:, 1:], lambda rows: np.zeros(rows.shape, "u2")],
+)
+def test_invalid_output_of_a_trainable_expert_is_named(cluster, convert):
+    with (
+        connect_trainer(cluster, lambda layer, expert, rows: convert(rows)) as client,
+        pytest.raises(hulmesh.InvalidArgument, match=r"expected a torch\.bfloat16 tensor of shape"),
+    ):
+        client.exchange({0: make_batch()})
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"ranks": []}, "trainable=True needs ranks"),
+        ({"load_fn": print}, "trainable=True fixes the placement"),
+        ({"batched_expert_fn": print}, "both set"),
+    ],
+)
+def test_trainable_rejects_the_options_of_a_worker(cluster, options, message):
+    with pytest.raises(hulmesh.InvalidArgument, match=message):
+        connect_trainer(cluster, Experts(), **options)
+
+
+@pytest.mark.parametrize("method", ["exchange", "submit"])
+@pytest.mark.parametrize("has_input_gradient", [False, True])
+def test_backward_without_trainable_names_the_option(cluster, method, has_input_gradient):
+    """The loss has another path, so PyTorch itself would not notice the missing gradient."""
+    head = torch.ones(HIDDEN_SIZE, requires_grad=True)
+    function = mock.Mock(side_effect=Experts())
+    with connect_worker(cluster, function) as client:
+        result = getattr(client, method)({0: make_batch(requires_grad=has_input_gradient)})
+        output = (result.get_outputs() if method == "submit" else result)[0].output
+        with pytest.raises(hulmesh.Error, match="trainable=True"):
+            (output * head).sum().backward()
+    assert sum(len(call.args[2]) for call in function.call_args_list) == make_batch()[1].numel()
+
+
+@pytest.mark.parametrize("is_fp8", [False, True])
+def test_trainable_exchange_has_the_bits_of_a_worker(cluster, is_fp8):
     def run_expert(layer, expert, rows):
-        return torch.from_numpy(rows.float().numpy()).bfloat16()
+        return experts(layer, expert, rows[0].float() * rows[1] if is_fp8 else rows)
 
-    with connect_worker(cluster, run_expert) as client:
-        assert not client.exchange({0: make_batch()})[0].output.requires_grad
+    experts, (x, ids, weights), outputs = Experts(), make_batch(), []
+    rows = (x.to(torch.float8_e4m3fn), torch.rand(len(x), 1)) if is_fp8 else x
+    for connect in (connect_worker, connect_trainer):
+        with connect(cluster, run_expert) as client, torch.no_grad():
+            for batch_ids in (ids, ids % 2):  # In the second batch, rank 1 receives no row.
+                outputs.append(client.exchange({0: (rows, batch_ids, weights)})[0].output)
+    assert all(map(torch.equal, outputs[:2], outputs[2:]))
 
 
-def test_frozen_experts_are_not_recorded_until_they_are_trainable(cluster):
+def test_experts_run_once_on_the_calling_thread(cluster):
+    def run_expert(layer, expert, rows):
+        calls.append((threading.get_ident(), expert))
+        return rows
+
+    calls = []
+    with connect_trainer(cluster, run_expert) as client:
+        client.exchange({0: make_batch(requires_grad=True)})[0].output.sum().backward()
+    assert calls == [(threading.get_ident(), expert) for expert in range(EXPERT_COUNT)]
+
+
+def test_frozen_experts_get_no_gradient_until_they_are_trainable(cluster):
     experts = Experts().requires_grad_(False)
-    with connect_worker(cluster, experts) as client:
-        assert not client.exchange({0: make_batch()})[0].output.requires_grad
+    with connect_trainer(cluster, experts) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+        assert experts.weights.grad is None
         experts.requires_grad_(True)
         client.exchange({0: make_batch()})[0].output.sum().backward()
     assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
-
-
-def test_experts_that_disable_gradients_are_not_recorded(cluster):
-    with connect_worker(cluster, torch.no_grad()(Experts().forward)) as client:
-        assert not client.exchange({0: make_batch()})[0].output.requires_grad
 
 
 def test_backward_raises_for_trainable_experts_of_fp8_rows(cluster):
@@ -249,7 +260,7 @@ def test_backward_raises_for_trainable_experts_of_fp8_rows(cluster):
         return experts(layer, expert, rows[0].float() * rows[1])
 
     x, ids, weights = make_batch()
-    with connect_worker(cluster, run_expert) as client:
+    with connect_trainer(cluster, run_expert) as client:
         result = client.exchange(
             {0: ((x.to(torch.float8_e4m3fn), torch.ones(20, 1)), ids, weights)}
         )
@@ -260,7 +271,7 @@ def test_backward_raises_for_trainable_experts_of_fp8_rows(cluster):
 def test_selected_gradients_leave_the_others_alone(cluster):
     experts, batch = Experts(), make_batch(requires_grad=True)
     expected = compute_plain_gradients()
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         loss = client.exchange({0: batch})[0].output.sum()
         for tensor, gradient in zip((batch[0], experts.weights), expected, strict=True):
             assert_is_close(torch.autograd.grad(loss, tensor, retain_graph=True)[0], gradient)
@@ -277,7 +288,7 @@ def test_selected_parameter_with_hooks_gets_its_gradient(cluster, selects_rows):
     experts, batch, hook = Experts(), make_batch(requires_grad=True), mock.Mock(return_value=None)
     experts.weights.register_hook(lambda gradient: 2 * gradient)
     experts.weights.register_post_accumulate_grad_hook(hook)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         loss = client.exchange({0: batch})[0].output.sum()
         loss.backward(inputs=[batch[0]], retain_graph=True)
         assert experts.weights.grad is None
@@ -293,7 +304,7 @@ def test_selected_parameter_with_hooks_gets_its_gradient(cluster, selects_rows):
 def test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration(cluster):
     experts, hook = Experts(), mock.Mock(return_value=None)
     experts.weights.register_post_accumulate_grad_hook(hook)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         for _ in range(3):
             # The previous `loss` keeps the parameter's autograd node alive.
             loss = client.exchange({0: make_batch()})[0].output.sum()
@@ -306,15 +317,14 @@ def test_hooks_of_a_parameter_also_get_its_gradient_from_outside_the_exchange(cl
     experts, hook = Experts(), mock.Mock(return_value=None)
     experts.weights.register_hook(lambda gradient: 2 * gradient)
     experts.weights.register_post_accumulate_grad_hook(hook)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         client.exchange({0: make_batch()})[0].output.sum().backward()
         assert hook.call_count == 1
         (client.exchange({0: make_batch()})[0].output.sum() + experts.weights.sum()).backward()
-    assert hook.call_count == 3
+    assert hook.call_count == 2
     assert_is_close(experts.weights.grad, 4 * compute_plain_gradients()[1] + 2)
 
 
-@pytest.mark.filterwarnings("ignore:.*modified in place")
 @pytest.mark.parametrize("kind", ["clamp", "max_norm"])
 def test_expert_that_writes_its_parameter_trains_with_two_micro_batches(cluster, kind):
     def run_expert(layer, expert, rows):
@@ -327,13 +337,12 @@ def test_expert_that_writes_its_parameter_trains_with_two_micro_batches(cluster,
     biases = torch.ones(HIDDEN_SIZE, HIDDEN_SIZE, requires_grad=True)
     x = torch.eye(HIDDEN_SIZE, dtype=torch.bfloat16)[:2].requires_grad_()
     batches = [(rows, torch.tensor([[0, -1]]), torch.ones(1, 2)) for rows in x.split(1)]
-    with connect_worker(cluster, run_expert) as client:
+    with connect_trainer(cluster, run_expert) as client:
         sum(client.exchange({0: batch})[0].output.sum() for batch in batches).backward()
     assert (x.grad == 2).all()
     assert biases.grad.mean(dim=1).tolist() == [1, 1] + [0] * (HIDDEN_SIZE - 2)
 
 
-@pytest.mark.filterwarnings("error:.*modified in place")
 def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
     def apply_update(parameter):
         parameter.detach().sub_(parameter.grad / 4)
@@ -344,7 +353,9 @@ def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
     weights.register_post_accumulate_grad_hook(hook)
     rows = x = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
     routing = torch.tensor([[0, -1]]), torch.ones(1, 2)
-    with connect_worker(cluster, lambda layer, _, rows: rows * weights[layer].bfloat16()) as client:
+    with connect_trainer(
+        cluster, lambda layer, _, rows: rows * weights[layer].bfloat16()
+    ) as client:
         for layer in range(2):
             rows = client.exchange({0: (rows, *routing)}, layer)[0].output
         rows.sum().backward()
@@ -353,23 +364,12 @@ def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
     assert hook.call_count == 1
 
 
-def test_backward_warns_after_a_write_to_a_parameter(cluster):
-    weight = torch.ones(HIDDEN_SIZE, requires_grad=True)
-    with connect_worker(cluster, lambda layer, _, rows: rows * weight.bfloat16()) as client:
-        loss = client.exchange({0: make_batch(requires_grad=True)})[0].output.sum()
-        weight.detach().mul_(2)
-        with pytest.warns(RuntimeWarning, match="modified in place"):
-            loss.backward()
-
-
-@pytest.mark.filterwarnings("ignore:.*modified in place")
-@pytest.mark.xfail(reason="CN92: it only warns", raises=pytest.fail.Exception, strict=True)
-def test_backward_raises_after_a_write_to_a_parameter(cluster):
+def test_backward_raises_after_a_write_to_a_parameter(cluster):  # CN92
     experts, batch = Experts(), make_batch(requires_grad=True)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         loss = client.exchange({0: batch})[0].output.sum()
         experts.weights.detach().mul_(2)
-        with pytest.raises(hulmesh.Error, match="modified in place"):
+        with pytest.raises(RuntimeError, match="modified by an inplace operation"):
             loss.backward()
         experts.weights.detach().div_(2)
         client.exchange({0: batch})[0].output.sum().backward()
@@ -385,7 +385,7 @@ def test_trace_of_an_exchange_raises(cluster, tracer):
     make_fx = pytest.importorskip("torch.fx.experimental.proxy_tensor").make_fx
     trace_layer = make_fx(run_layer, pre_dispatch=tracer == "pre_dispatch")
     experts, batch = Experts(), make_batch()
-    with connect_worker(cluster, experts) as client, torch.no_grad():
+    with connect_trainer(cluster, experts) as client, torch.no_grad():
         with pytest.raises(hulmesh.InvalidArgument, match="as constants"):
             torch.jit.trace(run_layer, batch) if tracer == "jit" else trace_layer(*batch)
         assert_is_close(run_layer(*batch), batch[0] + experts.run_layer(*batch))
@@ -398,7 +398,7 @@ def test_pre_dispatch_trace_permits_the_exchange_of_another_thread(cluster):
 
     make_fx = pytest.importorskip("torch.fx.experimental.proxy_tensor").make_fx
     experts, batch, results = Experts(), make_batch(), []
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         make_fx(run_other_thread, pre_dispatch=True)(torch.ones(1))
     assert_is_close(results[0].output, experts.run_layer(*batch))
 
@@ -428,7 +428,7 @@ def test_result_with_gradients_needs_no_quorum_of_etcd():
     experts = Experts()
     with (
         start_small_cluster("2x2x1", **flags) as cluster,
-        connect_worker(cluster, experts) as client,
+        connect_trainer(cluster, experts) as client,
     ):
         step = client.submit({0: make_batch()})
         client.synchronize()
@@ -437,14 +437,13 @@ def test_result_with_gradients_needs_no_quorum_of_etcd():
         output = step.result()[0].output
         for member in range(2):
             cluster.inject_fault("resume", etcd_member=member)
-        # After a timeout of the search for parameters, they would be no inputs of `output`.
         (gradient,) = torch.autograd.grad(output.sum(), experts.weights)
     assert_is_close(gradient, compute_plain_gradients()[1])
 
 
 def test_second_derivative_raises(cluster):
     x, ids, weights = make_batch(requires_grad=True)
-    with connect_worker(cluster, Experts()) as client:
+    with connect_trainer(cluster, Experts()) as client:
         loss = (x + client.exchange({0: (x, ids, weights)})[0].output).square().sum()
         with pytest.raises(hulmesh.Error, match="no second derivative"):
             (gradient,) = torch.autograd.grad(loss, x, create_graph=True)
@@ -455,7 +454,7 @@ def test_second_derivative_raises(cluster):
 @pytest.mark.parametrize("stride", [1, 2])
 def test_forward_mode_differentiation_raises(cluster, index, stride):
     forward_ad, batch = torch.autograd.forward_ad, [each[::stride] for each in make_batch()]
-    with connect_worker(cluster, Experts()) as client, torch.no_grad(), forward_ad.dual_level():
+    with connect_trainer(cluster, Experts()) as client, torch.no_grad(), forward_ad.dual_level():
         batch[index] = forward_ad.make_dual(batch[index], torch.ones_like(batch[index]))
         with pytest.raises(hulmesh.InvalidArgument, match="forward-mode differentiation"):
             client.exchange({0: batch})
@@ -466,366 +465,10 @@ def test_forward_mode_differentiation_raises(cluster, index, stride):
 def test_hook_of_an_expert_applies_once(cluster):
     experts, hook = Experts(), mock.Mock(side_effect=lambda gradient: 3 * gradient)
     experts.weights.register_hook(hook)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         client.exchange({0: make_batch()})[0].output.sum().backward()
     assert_is_close(experts.weights.grad, 3 * compute_plain_gradients()[1])
     assert hook.call_count == 1
-
-
-@pytest.mark.parametrize("generator", [None, torch.Generator()])
-def test_backward_through_random_experts_raises(cluster, generator):
-    def run_expert(layer, expert, rows):
-        return rows * (torch.rand(rows.shape, generator=generator) > 0.1)
-
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-@pytest.mark.parametrize(
-    ("scale", "generator"),
-    [(0.0, None), (2**-8, None), (0.0, torch.Generator()), (2**-8, torch.Generator())],
-)
-@pytest.mark.parametrize("is_compiled", [False, True])
-def test_backward_through_dropout_of_a_small_adapter_raises(cluster, scale, generator, is_compiled):
-    def run_expert(layer, expert, rows):
-        if generator is None:
-            return (rows + torch.nn.functional.dropout(rows, 0.1) * adapter).bfloat16()
-        mask = torch.rand(rows.shape, generator=generator) > 0.1
-        return (rows + rows * mask * adapter).bfloat16()
-
-    adapter = torch.full([HIDDEN_SIZE], scale, requires_grad=True)
-    torch.compiler.reset()
-    options = {"backend": "aot_eager", "dynamic": True, "fullgraph": generator is None}
-    function = torch.compile(run_expert, **options) if is_compiled else run_expert
-    with connect_worker(cluster, function) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-    assert adapter.grad is None
-
-
-def test_backward_through_dropout_with_a_forked_generator_raises(cluster):
-    def run_expert(layer, expert, rows):
-        with torch.random.fork_rng(devices=[]):
-            torch.set_rng_state(states.pop())
-            dropped = torch.nn.functional.dropout(rows, 0.5)
-            states.append(torch.get_rng_state())
-        return (rows + dropped * adapter).bfloat16()
-
-    adapter, states = torch.zeros(HIDDEN_SIZE, requires_grad=True), [torch.get_rng_state()]
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-    assert adapter.grad is None
-
-
-def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
-    def run_expert(layer, expert, rows):
-        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
-        return (rows + rows * mask * adapter).bfloat16()
-
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-def test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises(cluster):
-    def add_adapter(rows, weights):
-        return rows + rows * torch.from_numpy(generator.random(rows.shape) < 0.5) * weights
-
-    def run_expert(layer, expert, rows):
-        return checkpoint(add_adapter, rows, adapter, use_reentrant=True).bfloat16()
-
-    checkpoint = pytest.importorskip("torch.utils.checkpoint").checkpoint
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-def run_with_checkpoint(function, rows):
-    checkpoint = pytest.importorskip("torch.utils.checkpoint").checkpoint
-    return checkpoint(function, rows, use_reentrant=True)
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
-def test_backward_through_a_mask_in_the_closure_of_nested_checkpoints_raises(cluster):
-    def run_expert(layer, expert, rows):
-        def add_adapter(rows):
-            return (rows + rows * mask * adapter).bfloat16()
-
-        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
-        return run_with_checkpoint(lambda rows: run_with_checkpoint(add_adapter, rows), rows)
-
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-    assert adapter.grad is None
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
-@pytest.mark.parametrize("has_transform", [False, True])
-def test_unused_mask_behind_a_reentrant_checkpoint_changes_no_gradient(cluster, has_transform):
-    def run_expert(layer, expert, rows):
-        def compute_rows(rows):
-            term = (rows * torch.from_numpy(generator.random(rows.shape))).sum()
-            if has_transform:  # A non-reentrant checkpoint rejects it.
-                term = term + torch.func.grad(torch.sin)(torch.zeros(()))
-            return experts(layer, expert, rows) + 0 * term
-
-        return run_with_checkpoint(compute_rows, rows)
-
-    experts, generator, batch = Experts(), np.random.default_rng(0), make_batch(requires_grad=True)
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: batch})[0].output.sum().backward()
-    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
-    assert run_with_checkpoint(torch.neg, batch[0]).grad_fn.name() == "CheckpointFunctionBackward"
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
-@pytest.mark.xfail(reason="CN80: the graph is hidden", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.parametrize("kind", ["other_library", "transform"])
-def test_backward_through_numpy_dropout_behind_an_unconverted_checkpoint_raises(cluster, kind):
-    class OtherCheckpoint(torch.utils.checkpoint.CheckpointFunction):
-        pass
-
-    def add_adapter(rows):
-        factor = torch.func.grad(torch.sin)(torch.zeros(())) if kind == "transform" else 1
-        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
-        return (rows + rows * mask * factor * adapter).bfloat16()
-
-    def run_expert(layer, expert, rows):
-        if kind == "transform":
-            return run_with_checkpoint(add_adapter, rows)
-        return OtherCheckpoint.apply(add_adapter, True, rows)
-
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-class MaskedProduct(torch.autograd.Function):
-    @staticmethod
-    def forward(context, adapter, mask):
-        context.mask = mask
-        return adapter * torch.from_numpy(mask)
-
-    @staticmethod
-    def backward(context, gradient):
-        return (gradient * torch.from_numpy(context.mask)).sum(0), None
-
-
-@pytest.mark.parametrize("kind", ["shared_buffer", "custom_function", "scalar", "compiled"])
-def test_backward_through_a_random_gradient_raises(cluster, kind):
-    def run_expert(layer, expert, rows):
-        mask = generator.random(out=buffer[: len(rows)])
-        if kind == "custom_function":
-            return (rows + MaskedProduct.apply(adapter, mask.copy())).bfloat16()
-        factor = generator.random() if kind == "scalar" else torch.from_numpy(mask)
-        return add_adapter(rows, factor)
-
-    def add_adapter(rows, factor):
-        return (rows + rows * adapter * factor).bfloat16()
-
-    if kind == "compiled":
-        add_adapter = torch.compile(add_adapter, backend="aot_eager", dynamic=True, fullgraph=True)
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    buffer = np.empty((20, HIDDEN_SIZE))
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-    assert adapter.grad is None
-
-
-@pytest.mark.xfail(reason="CN80: the probe underflows", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.parametrize("is_compiled", [False, True])
-def test_backward_through_a_random_gradient_in_float16_raises(cluster, is_compiled):
-    def run_expert(layer, expert, rows):
-        mask = generator.random(rows.shape).astype(np.float16)
-        if is_compiled:
-            return add_adapter(rows, torch.from_numpy(mask))
-        return (rows + MaskedProduct.apply(adapter.half(), mask)).bfloat16()
-
-    @torch.compile(backend="aot_eager", dynamic=True, fullgraph=True)
-    def add_adapter(rows, mask):
-        return (rows + rows.half() * mask * adapter.half()).bfloat16()
-
-    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-    assert adapter.grad is None
-
-
-@pytest.mark.xfail(reason="CN80: no two calls differ", raises=pytest.fail.Exception, strict=True)
-def test_backward_after_a_rare_random_choice_of_the_forward_pass_raises(cluster):
-    def run_expert(layer, expert, rows):
-        return experts(layer, expert, rows) * next(factors, 1)
-
-    experts, factors = Experts(), iter([0])
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch()})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-def run_backward_through_incomparable_graphs(cluster, mask_weight):
-    """Returns the experts' gradient, which a random mask changes unless `mask_weight` is 0."""
-
-    class ReentrantIdentity(torch.autograd.Function):
-        @staticmethod
-        def forward(context, rows):
-            return rows.clone()
-
-        @staticmethod
-        def backward(context, gradient):
-            if not torch.autograd._is_checkpoint_valid():
-                raise RuntimeError("autograd.grad is not supported")
-            return gradient
-
-    def run_expert(layer, expert, rows):
-        outputs = experts(layer, expert, rows)
-        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
-        return ReentrantIdentity.apply(outputs + (outputs - outputs.detach()) * mask * mask_weight)
-
-    experts, generator = Experts(), np.random.default_rng(0)
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: make_batch()})[0].output.sum().backward()
-    return experts.weights.grad
-
-
-def test_backward_warns_if_different_graphs_have_no_comparable_gradients(cluster):
-    with pytest.warns(RuntimeWarning, match="different autograd graphs"):
-        gradient = run_backward_through_incomparable_graphs(cluster, mask_weight=0)
-    assert_is_close(gradient, compute_plain_gradients()[1])
-
-
-@pytest.mark.filterwarnings("ignore:.*different autograd graphs")
-@pytest.mark.xfail(reason="CN80: it only warns", raises=pytest.fail.Exception, strict=True)
-def test_backward_through_a_random_function_without_comparable_gradients_raises(cluster):
-    with pytest.raises(hulmesh.Error, match="is random"):
-        run_backward_through_incomparable_graphs(cluster, mask_weight=1)
-
-
-@pytest.mark.parametrize("dtype_name", ["bfloat16", "float16"])
-@pytest.mark.parametrize("buffer_dtype_name", ["bfloat16", "float16", "float32"])
-def test_unused_saved_values_change_no_gradient(cluster, dtype_name, buffer_dtype_name):
-    class BiasWithWorkspace(torch.autograd.Function):
-        """Saves undefined values, and accumulates the gradient of a bias of 0 by itself."""
-
-        @staticmethod
-        def forward(context, rows):
-            context.save_for_backward(torch.from_numpy(generator.random(4)))
-            return rows.clone()
-
-        @staticmethod
-        def backward(context, gradient):
-            bias_gradient.add_(gradient.float().sum(0))
-            return gradient
-
-    def run_expert(layer, expert, rows):
-        outputs = experts(layer, expert, rows).to(getattr(torch, dtype_name))
-        return BiasWithWorkspace.apply(outputs).bfloat16()
-
-    experts, generator, batch = Experts(), np.random.default_rng(0), make_batch()
-    bias_gradient = torch.zeros(HIDDEN_SIZE, dtype=getattr(torch, buffer_dtype_name))
-    loss_scale = 2**-17
-    with connect_worker(cluster, run_expert) as client:
-        (client.exchange({0: batch})[0].output.sum() * loss_scale).backward()
-    assert_is_close(experts.weights.grad / loss_scale, compute_plain_gradients()[1])
-    assert_is_close(bias_gradient / loss_scale, batch[2].sum().expand(HIDDEN_SIZE))
-
-
-@pytest.mark.parametrize("kind", ["batch_norm", "unused_mask"])
-def test_comparison_of_gradients_calls_no_hook_of_a_parameter(cluster, kind):
-    def run_expert(layer, expert, rows):
-        if kind == "batch_norm":
-            term = norm(rows.float().repeat(2, 1)).sum()
-        else:
-            term = (rows * torch.from_numpy(generator.random(rows.shape))).sum()
-        return experts(layer, expert, rows) + 0 * term
-
-    experts, norm, generator = (
-        Experts(),
-        torch.nn.BatchNorm1d(HIDDEN_SIZE),
-        np.random.default_rng(0),
-    )
-    hook = mock.Mock(side_effect=lambda gradient: gradient + 1e-6 * torch.randn_like(gradient))
-    experts.weights.register_hook(hook)
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: make_batch()})[0].output.sum().backward()
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
-    assert hook.call_count == 1
-
-
-def run_in_branch(function, rows):
-    return torch.cond(torch.tensor(True), function, torch.neg, [rows])
-
-
-def attend_to_own_row(rows):
-    heads = rows[:, None, None]
-    return torch.nn.functional.scaled_dot_product_attention(heads, heads, heads)[:, 0, 0]
-
-
-@pytest.mark.parametrize(
-    "identity",
-    [
-        pytest.param(lambda rows: torch.nn.functional.rrelu(rows, 1, 1), id="rrelu"),
-        pytest.param(attend_to_own_row, id="attention"),
-        pytest.param(lambda rows: run_in_branch(torch.clone, rows), id="cond"),
-    ],
-)
-def test_unused_generator_of_an_operation_does_not_fail_backward(cluster, identity):
-    def run_expert(layer, expert, rows):
-        thread = threading.Thread(target=torch.rand, args=[1])
-        thread.start()
-        thread.join()
-        return identity(experts(layer, expert, rows))
-
-    torch.compiler.reset()
-    experts, batch = Experts(), make_batch(requires_grad=True)
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: batch})[0].output.sum().backward()
-    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
-
-
-@pytest.mark.parametrize("kind", ["attention", "cond"])
-def test_backward_through_rare_dropout_in_an_operation_raises(cluster, kind):
-    """No two calls differ, so only the operation's arguments show the dropout."""
-
-    def run_expert(layer, expert, rows):
-        if kind == "cond":
-            return run_in_branch(lambda rows: torch.nn.functional.dropout(rows, 1e-9), rows)
-        return torch.nn.functional.scaled_dot_product_attention(rows, rows, rows, dropout_p=1e-9)
-
-    torch.compiler.reset()
-    with connect_worker(cluster, run_expert) as client:
-        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
-        with pytest.raises(hulmesh.Error, match="is random"):
-            output.sum().backward()
-
-
-def test_random_numbers_with_a_constant_seed_do_not_fail_backward(cluster):
-    def run_expert(layer, expert, rows):
-        return Experts()(layer, expert, rows)
-
-    batch = make_batch(requires_grad=True)
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: batch})[0].output.sum().backward()
-    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
 
 
 def test_expert_function_stays_compiled_after_backward(cluster):
@@ -834,53 +477,10 @@ def test_expert_function_stays_compiled_after_backward(cluster):
 
     torch.compiler.reset()
     function = torch.compile(run_expert, backend="aot_eager", dynamic=True)
-    with connect_worker(cluster, function) as client:
+    with connect_trainer(cluster, function) as client:
         output = client.exchange({0: make_batch(requires_grad=True)})[0].output
         output.sum().backward()
         assert torch.equal(client.exchange({0: make_batch()})[0].output, output)
-
-
-def test_random_numbers_of_another_thread_do_not_fail_backward(cluster):
-    def run_expert(layer, expert, rows):
-        thread = threading.Thread(target=torch.rand, args=[1])
-        thread.start()
-        thread.join()
-        return experts(layer, expert, rows)
-
-    experts = Experts()
-    with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: make_batch()})[0].output.sum().backward()
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
-
-
-def test_calls_for_gradients_respect_expert_concurrency(cluster):
-    def run_expert(layer, expert, rows):
-        if not lock.acquire(blocking=False):
-            overlaps.append(expert)
-            return experts(layer, expert, rows)
-        time.sleep(0.01)
-        lock.release()
-        return experts(layer, expert, rows)
-
-    def send_tokens():
-        with cluster.connect([1]) as other:
-            while not is_finished.is_set():
-                other.exchange({1: make_batch()})
-                is_sending.set()
-
-    experts, lock, overlaps = Experts(), threading.Lock(), []
-    is_sending, is_finished = threading.Event(), threading.Event()
-    with connect_worker(cluster, run_expert) as client:
-        thread = threading.Thread(target=send_tokens)
-        thread.start()
-        try:
-            assert is_sending.wait(60)
-            client.exchange({0: make_batch(requires_grad=True)})[0].output.sum().backward()
-            experts.zero_grad()
-        finally:
-            is_finished.set()
-        thread.join()
-    assert not overlaps
 
 
 @pytest.mark.parametrize("has_optimizer", [True, False])
@@ -888,7 +488,7 @@ def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_opt
     def run_rank(rank, comm):
         experts = Experts()
         optimizer = torch.optim.SGD(experts.parameters(), lr=0.05)
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+        with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
             loss = client.exchange({rank: make_batch(rank, True)})[rank].output.sum()
             if has_optimizer:
@@ -910,7 +510,8 @@ def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_opt
 
 
 @pytest.mark.parametrize("requires_grad", [True, False])
-def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, requires_grad):
+@pytest.mark.parametrize("kind", ["trainable", "worker_in_iteration", "worker"])
+def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, kind, requires_grad):
     def run_rank(rank, comm):
         scale = torch.ones(1, requires_grad=True)
         optimizer = torch.optim.SGD([scale], lr=1)
@@ -918,55 +519,32 @@ def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, req
         def run_expert(layer, expert, rows):
             return (rows * scale).bfloat16()
 
-        with connect_worker(cluster, run_expert, [rank], world=range(2)) as client:
+        connect = connect_trainer if kind == "trainable" else connect_worker
+        with connect(cluster, run_expert, [rank], world=range(2)) as client:
             x, ids, weights = make_spread_batch()
-            handle = client.dispatch({rank: (x.requires_grad_(requires_grad), ids, weights)})
-            terms = {rank: run_expert(0, None, handle[rank].x)}
-            client.combine(terms, handle)[rank].output.sum().backward()
+            with client.run_iteration(0):
+                handle = client.dispatch({rank: (x.requires_grad_(requires_grad), ids, weights)})
+                terms = {rank: run_expert(0, None, handle[rank].x)}
+                client.combine(terms, handle)[rank].output.sum().backward()
+            if kind == "worker":
+                with pytest.raises(hulmesh.InvalidArgument, match="trainable=True, or enter run_"):
+                    client.exchange({rank: (x, ids, weights)})
             time.sleep(rank)
             optimizer.step()
-            with torch.no_grad():
+            with torch.no_grad(), contextlib.ExitStack() as scope:
+                if kind != "trainable":
+                    scope.enter_context(client.run_iteration(1))
                 return client.exchange({rank: (x, ids, weights)})[rank].output.unique().tolist()
 
     expected_scale = 1 - 6 * HIDDEN_SIZE
     assert run_thread_ranks(2, run_rank) == [[2 * expected_scale]] * 2
 
 
-@pytest.mark.parametrize("kind", ["manual_update", "autograd_grad", "router_only"])
-@pytest.mark.parametrize("has_barrier", [True, False])
-def test_other_job_is_served_after_a_backward_pass(cluster, kind, has_barrier):
-    """Without the barrier, rank 1 is in its next exchange during the other job's step."""
-
-    def run_rank(rank, comm):
-        experts, batch = Experts(), make_batch(rank)
-        optimizer = torch.optim.SGD([batch[2].requires_grad_()], lr=0)
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
-            comm.Barrier()
-            loss = client.exchange({rank: batch})[rank].output.sum()
-            if kind == "autograd_grad":
-                torch.autograd.grad(loss, batch[2])
-            else:
-                loss.backward()
-            if kind == "manual_update":
-                experts.weights.data -= 0 * experts.weights.grad
-            optimizer.step()
-            comm.Barrier()
-            if rank == 0:
-                with cluster.connect([0], timeout=20) as other:
-                    output = other.exchange({0: make_batch()})[0].output
-                assert_is_close(output, experts.run_layer(*make_batch()))
-            if has_barrier:
-                comm.Barrier()
-            assert_is_close(client.exchange({rank: batch})[rank].output, experts.run_layer(*batch))
-
-    run_thread_ranks(2, run_rank)
-
-
 @pytest.mark.parametrize("failure", ["invalid_call", "reject_step", "timeout"])
 def test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails(cluster, failure):
     def run_rank(rank, comm):
         experts, batch = Experts(), make_batch(rank)
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+        with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
             client.exchange({rank: batch})[rank].output.sum().backward()
             if rank == 0:
@@ -1002,7 +580,7 @@ def test_rejection_in_a_backward_pass_fails_one_call(cluster, finished_layer_cou
 
     def run_rank(rank, comm):
         experts, (x, ids, weights) = Experts(), make_batch(rank, True)
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+        with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
             rows = [x]
             for _ in range(2):
@@ -1024,164 +602,123 @@ def test_rejection_in_a_backward_pass_fails_one_call(cluster, finished_layer_cou
 
 def test_calls_stay_paired_if_one_rank_misses_the_outcome_of_a_backward_pass(cluster):
     def run_rank(rank, comm):
-        def exchange_without_outcome(*arguments, **options):
-            hulmesh.Client.exchange(client, *arguments, **options)
+        def take_step_without_outcome(*arguments):
+            hulmesh.Client._take_empty_step(client, *arguments)
             raise hulmesh.OutcomeUnknown("the acknowledgement is late", (0, 0))
 
         experts = Experts()
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+        with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
             loss = client.exchange({rank: make_batch(rank)})[rank].output.sum()
             if rank == 1:
-                client.exchange = exchange_without_outcome
+                client._take_empty_step = take_step_without_outcome
                 with pytest.raises(hulmesh.OutcomeUnknown):
                     loss.backward()
-                del client.exchange
+                del client._take_empty_step
             else:
                 loss.backward()
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
+@pytest.mark.parametrize("method", ["exchange", "submit"])
+@pytest.mark.parametrize("sends_to_peer", [False, True])
+def test_exception_of_a_trainable_expert_fails_the_pass_of_the_peer(cluster, method, sends_to_peer):
+    def run_rank(rank, comm):
+        def run_expert(layer, expert, rows):
+            if (rank, layer) == (1, 1):
+                raise MemoryError
+            return experts(layer, expert, rows)
+
+        experts, (x, ids, weights) = Experts(), make_batch(rank)
+        batch = (x, ids if sends_to_peer else ids % 2 + 2 * rank, weights)
+        with connect_trainer(cluster, run_expert, [rank], world=range(2)) as client:
+            if rank == 1:
+                with pytest.raises(MemoryError):
+                    getattr(client, method)({1: batch}, layer=1)
+            else:
+                expectation = pytest.raises(hulmesh.TokensRefused)
+                with expectation if sends_to_peer else contextlib.nullcontext():
+                    client.exchange({0: batch}, layer=1)
+            with pytest.raises(hulmesh.StepFailed):
+                client.exchange({rank: batch})
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
+def test_rank_without_tokens_or_parameters_takes_part_in_the_backward_pass(cluster):
+    def run_rank(rank, comm):
+        experts = Experts().requires_grad_(rank == 1)
+        with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
+            client.exchange({1: make_batch()} if rank == 1 else {})[rank].output.sum().backward()
+        return experts.weights.grad
+
+    assert_is_close(run_thread_ranks(2, run_rank)[1][2:], compute_plain_gradients()[1][2:])
+
+
+def test_job_with_one_trainable_client_and_one_worker_fails(cluster):
+    def run_rank(rank, comm):
+        connect = [connect_trainer, connect_worker][rank]
+        with connect(cluster, Experts(), [rank], world=range(2)) as client:
             with pytest.raises(hulmesh.StepFailed) as failure:
-                client.exchange({})
+                client.exchange({rank: make_batch()})
             assert failure.value.reason == hulmesh.FailureReason.MISMATCH
-            assert_calls_are_paired(client, rank, experts)
 
     run_thread_ranks(2, run_rank)
 
 
-def test_synchronize_raises_the_failure_of_a_dropped_step_after_a_backward_pass(cluster):
-    def run_rank(rank, comm):
-        experts = Experts()
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
-            comm.Barrier()
-            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
-            if rank == 1:
-                client.reject_step("no batch")
-            else:
-                client.submit({})
-                with pytest.raises(hulmesh.StepFailed, match="no batch"):
-                    client.synchronize()
-            assert_calls_are_paired(client, rank, experts)
+@pytest.mark.parametrize("selects_weights", [False, True])
+def test_repeated_iterations_give_the_weights_of_a_run_without_exceptions(cluster, selects_weights):
+    """With `selects_weights`, each backward pass leaves its last step open."""
+    locations = ["start", "expert", "between", "loss", "expert_backward", "between_backward", "end"]
+    schedule = list(itertools.product(locations, range(2)))
 
-    run_thread_ranks(2, run_rank)
+    def train_rank(rank, faults):
+        def raise_at(location):
+            if faults.get(index) == (location, rank):
+                del faults[index]
+                raise MemoryError
 
+        def run_expert(layer, expert, rows):
+            raise_at("expert")
+            outputs = experts(layer, expert, rows)
+            outputs.register_hook(lambda gradient: raise_at("expert_backward"))
+            return outputs
 
-def fail_outcome_queries(client, errors):
-    """The next queries for the outcome of a barrier step raise `errors`."""
+        experts, index, failure_count = Experts(), 0, 0
+        optimizer = torch.optim.SGD(experts.parameters(), lr=0.01)
+        with connect_trainer(cluster, run_expert, [rank], world=range(2)) as client:
+            while index < len(schedule):
+                optimizer.zero_grad()
+                x, ids, weights = make_batch(2 * index + rank)
+                try:
+                    with client.run_iteration(index):
+                        raise_at("start")
+                        x = client.exchange({rank: (x, ids, weights)})[rank].output
+                        raise_at("between")
+                        x.register_hook(lambda gradient: raise_at("between_backward"))
+                        loss = client.exchange({rank: (x, ids, weights)}, 1)[rank].output.sum()
+                        raise_at("loss")
+                        loss.backward(inputs=[experts.weights] if selects_weights else None)
+                        raise_at("end")
+                except (MemoryError, hulmesh.IterationFailed):
+                    failure_count += 1
+                    assert failure_count <= len(schedule)
+                else:
+                    optimizer.step()
+                    index += 1
+        return experts.weights.tolist(), failure_count
 
-    def get_outcome(ticket, timeout):
-        if errors:
-            raise errors.pop()
-        return hulmesh.Client.get_outcome(client._placement_pin, ticket, timeout=timeout)
-
-    client._placement_pin.get_outcome = get_outcome
-
-
-def try_batch(client, rank, experts, label, method):
-    """Returns whether the call succeeds. Its `label` fails it if it pairs with another batch."""
-    batch = make_batch(rank)
-    try:
-        if method == "dispatch":
-            handle = client.dispatch({rank: batch}, label=label)
-            client.combine({rank: handle[rank].x}, handle)
-            return True
-        result = getattr(client, method)({rank: batch}, label=label)
-        output = (result.result() if method == "submit" else result)[rank].output
-    except (hulmesh.StepFailed, hulmesh.Unavailable, KeyboardInterrupt):
-        return False
-    assert_is_close(output, experts.run_layer(*batch))
-    return True
-
-
-@pytest.mark.parametrize(
-    "error",
-    [hulmesh.OutcomeUnknown("no machine has answered", (0, 0)), KeyboardInterrupt()],
-    ids=["no_outcome", "interrupt"],
-)
-@pytest.mark.parametrize(
-    ("method", "error_count", "synchronizes"),
-    [
-        ("exchange", 1, False),
-        ("submit", 1, False),
-        ("dispatch", 1, False),
-        ("exchange", 2, False),
-        ("exchange", 1, True),
-    ],
-)
-def test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step(
-    cluster, error, method, error_count, synchronizes
-):
-    def run_rank(rank, comm):
-        experts = Experts()
-        with connect_worker(cluster, experts, [rank], world=range(2), timeout=20) as client:
-            comm.Barrier()
-            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
-            if rank == 1:
-                client.reject_step("no batch")
-            else:
-                fail_outcome_queries(client, [error] * error_count)
-                assert not try_batch(client, rank, experts, 0, "exchange")
-            if synchronizes:
-                with contextlib.suppress(hulmesh.StepFailed):
-                    client.synchronize()
-            return [try_batch(client, rank, experts, label, method) for label in range(1, 5)]
-
-    failure_count = 0 if synchronizes else error_count
-    expected = [False] * failure_count + [True] * (4 - failure_count)
-    assert run_thread_ranks(2, run_rank) == [expected] * 2
-
-
-def test_interrupt_in_a_barrier_step_that_commits_fails_one_call(cluster):
-    def run_rank(rank, comm):
-        experts = Experts()
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
-            comm.Barrier()
-            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
-            if rank == 0:
-                fail_outcome_queries(client, [KeyboardInterrupt()])
-            return [try_batch(client, rank, experts, label, "exchange") for label in range(3)]
-
-    assert run_thread_ranks(2, run_rank) == [[False, True, True]] * 2
-
-
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_expired_outcome_of_a_barrier_step_fails_no_further_call(cluster, is_committed):
-    def run_rank(rank, comm):
-        experts = Experts()
-        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
-            comm.Barrier()
-            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
-            if rank == 0:
-                expired = hulmesh.ResultExpired("the history has no outcome")
-                fail_outcome_queries(client, [expired] * 3 + [KeyboardInterrupt()])
-            if rank == 0 or is_committed:
-                assert not try_batch(client, rank, experts, 0, "exchange")
-            else:
-                client.reject_step("no batch")
-            return [try_batch(client, rank, experts, label, "exchange") for label in range(1, 4)]
-
-    assert run_thread_ranks(2, run_rank) == [[is_committed, True, True]] * 2
-
-
-def test_join_after_a_barrier_step_without_an_outcome_fails_no_further_call(cluster):
-    """The mock is a client that has missed steps, so neither of the call's steps has an index."""
-
-    def raise_join(*arguments):
-        raise hulmesh.StepFailed("this client has joined", None, hulmesh.FailureReason.JOIN)
-
-    with cluster.connect() as client:
-        native = client._native
-        client._native = mock.Mock(exchange=raise_join)
-        client._native.submit.return_value.get_ticket.return_value = (0, 0, 0)
-        client._placement_pin, client._needs_barrier = cluster.connect(), True
-        fail_outcome_queries(client, [hulmesh.OutcomeUnknown("no machine has answered", (0, 0))])
-        with pytest.raises(hulmesh.StepFailed, match="has joined"):
-            client.exchange({})
-        client._native = native
-        assert list(client.exchange({})) == [0, 1]
+    expected = run_thread_ranks(2, lambda rank, comm: train_rank(rank, {})[0])
+    actual = run_thread_ranks(2, lambda rank, comm: train_rank(rank, dict(enumerate(schedule))))
+    assert actual == [(each, len(schedule)) for each in expected]
 
 
 def test_inputs_may_change_after_submit(cluster):
     experts, (leaf, ids, weights) = Experts(), make_batch(requires_grad=True)
-    with connect_worker(cluster, experts) as client:
+    with connect_trainer(cluster, experts) as client:
         x = leaf.clone()
         step = client.submit({0: (x, ids, weights)})
         x *= 3
@@ -1189,23 +726,6 @@ def test_inputs_may_change_after_submit(cluster):
         step.get_outputs()[0].output.sum().backward()
     for actual, expected in zip((leaf, experts.weights), compute_plain_gradients(), strict=True):
         assert_is_close(actual.grad, expected)
-
-
-@pytest.mark.parametrize("method", ["exchange", "submit"])
-def test_failure_to_clone_the_inputs_fails_the_step_of_the_peer(cluster, method):
-    with (
-        connect_worker(cluster, Experts(), [0], world=range(2)) as client,
-        connect_worker(cluster, Experts(), [1], world=range(2)) as peer,
-    ):
-        with (
-            mock.patch("hulmesh._client_gradients._clone_inputs", side_effect=MemoryError),
-            pytest.raises(MemoryError),
-        ):
-            getattr(client, method)({0: make_batch(requires_grad=True)})
-        step = client.submit({})
-        with pytest.raises(hulmesh.StepFailed, match="MemoryError"):
-            peer.exchange({})
-        assert peer.exchange({}).step == step.result().step
 
 
 def make_spread_batch():

@@ -46,7 +46,7 @@ def run_differentiable_calls(device):
 
     with (
         start_small_cluster("2x1x1", expert_mode="client") as cluster,
-        cluster.connect(batched_expert_fn=run_experts, device=device) as client,
+        cluster.connect(batched_expert_fn=run_experts, device=device, trainable=True) as client,
     ):
         x, ids, weights = (each.to(device) for each in make_tensors(40))
         x = x.T.contiguous().T.requires_grad_()

@@ -98,7 +98,7 @@ def start_cluster(placement=range(EXPERT_COUNT)):
 def run_threads(cluster, run_rank):
     def connect_and_run(rank):
         model = Model()
-        options = {"expert_fn": model.run_expert, "model_id": "test", "tensors": True}
+        options = {"expert_fn": model.run_expert, "trainable": True}
         with cluster.connect([rank], world=range(RANK_COUNT), **options) as client:
             return run_rank(rank, client, model)
 

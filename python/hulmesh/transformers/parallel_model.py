@@ -293,7 +293,6 @@ class ExpertParallelism:
                 state_dir, [rank], world=range(size), group_name=model_id, **options
             )
         )
-        self._group_client._orders_updates = False  # Each dispatch waits for all processes.
         self._dispatcher = GroupDispatcher(self._group_client, rank, self._passes)
         if self._peers.wait_for_workers()["rebalance_slot_count"] > 0:
             guard.allow_replacement(read_placement)

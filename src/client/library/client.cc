@@ -302,10 +302,6 @@ PlacementMap Client::GetPlacement(std::optional<Timeout> timeout) {
   return core_->GetRequests().GetConfirmedPlacement(core_->MakeLimits(timeout));
 }
 
-PlacementMap internal::ClientAccess::GetUnconfirmedPlacement(Client& client) {
-  return client.core_->GetRequests().GetPlacement(client.core_->MakeLimits(std::nullopt)).rows;
-}
-
 void Client::ApplyPlacement(const PlacementMap& placement, std::optional<Timeout> timeout) {
   const ClusterSettings& settings = GetSettings();
   const Placement validated(placement, settings.machine_count, settings.expert_count,

@@ -1,0 +1,85 @@
+"""Validates the arguments of a client's calls, and converts them for the native client."""
+
+import operator
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+from hulmesh import _native
+from hulmesh._arrays import Array, Rows, convert_batch
+from hulmesh._devices import Device, copy_to_host
+from hulmesh._torch_support import is_tracing
+from hulmesh.errors import InvalidArgument
+
+Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
+
+
+class ConvertedBatches(NamedTuple):
+    on_host: Batches
+    devices: dict[int, Device]  # Of the original batches.
+    native: list["_native.Batch"]
+    is_fp8: bool | None  # None without a batch.
+    has_tokens: bool
+
+
+def convert_seconds(timeout: Any) -> float:
+    try:
+        return float(timeout)
+    except (TypeError, ValueError, OverflowError):
+        raise InvalidArgument(f"timeout={timeout!r} is not a number of seconds") from None
+
+
+def convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
+    try:
+        if minimum <= (integer := operator.index(value)) < limit:
+            return integer
+    except TypeError:
+        pass
+    raise InvalidArgument(f"{name}={value!r} is not an integer in [{minimum}, {limit})")
+
+
+def convert_unsigned(value: int, name: str) -> int:
+    return convert_integer(value, name, 0, 2**64)
+
+
+def validate_flag(value: Any, name: str) -> None:
+    try:
+        bool(value)
+    except (TypeError, ValueError, RuntimeError):
+        raise InvalidArgument(f"{name}={value!r} has no truth value") from None
+
+
+def convert_timeout(timeout: float | None) -> float | None:
+    return None if timeout is None else convert_seconds(timeout)
+
+
+def convert_ranks(ranks: Iterable[int], name: str, element_name: str) -> list[int]:
+    try:
+        elements = iter(ranks)
+    except TypeError:
+        raise InvalidArgument(f"{name}={ranks!r} is not a list of ranks") from None
+    return [convert_integer(rank, element_name) for rank in elements]
+
+
+def convert_batches(batches: Batches, settings: _native.ClusterSettings) -> ConvertedBatches:
+    if not isinstance(batches, (dict, Mapping)):
+        raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
+    if is_tracing():
+        raise InvalidArgument(
+            "torch.jit.trace and make_fx would record the results of a Hulmesh call as "
+            "constants; use torch.compile"
+        )
+    native_batches, is_fp8, has_tokens = [], None, False
+    host_batches, devices = {}, {}
+    for rank, batch in batches.items():
+        try:
+            host_batches[rank], devices[rank] = copy_to_host(batch)
+            native = convert_batch(convert_integer(rank, "rank"), host_batches[rank], settings)
+        except ValueError as error:
+            raise InvalidArgument(f"rank {rank}: {error}") from None
+        native_batches.append(native)
+        # A batch without tokens decides the type only if no other does.
+        if not has_tokens:
+            is_fp8, has_tokens = native[3] is not None, native[1] > 0
+        elif native[1] > 0 and is_fp8 != (native[3] is not None):
+            raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
+    return ConvertedBatches(host_batches, devices, native_batches, is_fp8, has_tokens)
