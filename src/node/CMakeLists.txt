@@ -1,1 +1,1 @@
-hulmesh_add_module(node DEPENDS hulmesh_control hulmesh_exchange hulmesh_jobs hulmesh_rebalancer hulmesh_replication)
+hulmesh_add_module(node DEPENDS hulmesh_jobs hulmesh_rebalancer hulmesh_replication hulmesh_shard)

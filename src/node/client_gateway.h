@@ -1,9 +1,10 @@
 #pragma once
 
+#include "control/exchange/exchange.h"
 #include "control/jobs/job_service.h"
 #include "control/plane/control_plane.h"
 #include "control/rebalancer/demand_collector.h"
-#include "dataplane/exchange/exchange.h"
+#include "dataplane/shard/data_shard.h"
 #include "storage/replication/result_store.h"
 
 namespace hulmesh {
@@ -13,7 +14,7 @@ class ClientGateway {
  public:
   // The references must outlive the gateway.
   ClientGateway(const ClusterState& state, ClientChannel& clients, ControlPlane& control,
-                JobService& jobs, Exchange& exchange, ResultStore& store,
+                JobService& jobs, Exchange& exchange, DataShard& shard, ResultStore& store,
                 DemandRecorder& demand_recorder, DemandCollector& demand_collector);
 
   // Has the contract of Node::HandleClientBytes.
@@ -38,6 +39,7 @@ class ClientGateway {
   ControlPlane& control_;
   JobService& jobs_;
   Exchange& exchange_;
+  DataShard& shard_;
   ResultStore& store_;
   DemandRecorder& demand_recorder_;
   DemandCollector& demand_collector_;

@@ -30,13 +30,18 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
       control(state, transport, monitor, control_adapter, now, options.log_limits),
       store(OpenResultStore(config, options.machine, options.incarnation, disk, state.registry,
                             control, storage_adapter)),
-      exchange(config, options.machine, state.registry, *router, transport, *store, clients, now),
+      memory(std::bind_front(&NodeEnvironment::GetAvailableMemory, &environment), options.machine),
+      shard({config, options.machine, 0, *router, transport, memory, shard_adapter, now}),
+      shard_channel(shard, now, options.max_shard_delay, options.incarnation),
+      exchange({config, options.machine, state.registry, ShardSet({&shard_channel}), *store, memory,
+                std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()), now),
       demand_recorder(config, options.machine),
       demand_collector(state, transport, demand_recorder),
       rebalancer(state, demand_collector, rebalancer_adapter),
-      gateway(state, clients, control, jobs, exchange, *store, demand_recorder, demand_collector) {
+      gateway(state, clients, control, jobs, exchange, shard, *store, demand_recorder,
+              demand_collector) {
   control.SetCheckpoint(store->LoadCheckpoint());
   UpdateRoutedPlacement(*this);
 }
@@ -81,16 +86,15 @@ void ControlAdapter::HandleEpochBegin() {
   node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
-  node_.exchange.SetAvoidedHosts(state.absent_workers, state.busy_workers);
-  node_.exchange.SetComputeLoads(state.compute_loads);
+  node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
 }
 
 void ControlAdapter::HandleViewChanged() {
-  node_.router->SetView(node_.state.view);
-  node_.exchange.SetAvoidedHosts(node_.state.absent_workers, node_.state.busy_workers);
-  node_.exchange.SetComputeLoads(node_.state.compute_loads);
+  const ClusterState& state = node_.state;
+  node_.router->SetView(state.view);
+  node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
 }
 
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {
@@ -127,8 +131,9 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .published_compute_load = exchange.SelectPublishedComputeLoad()};
 }
 
-StepTelemetry ControlAdapter::GetTelemetry(const CallId& call) const {
-  return node_.exchange.GetTelemetry(call);
+void ControlAdapter::RequestTelemetry(const CallId& call,
+                                      std::function<void(StepTelemetry)> handle_telemetry) {
+  node_.exchange.RequestTelemetry(call, std::move(handle_telemetry));
 }
 
 void ControlAdapter::AddStatus(ClusterStatus& status) const {
@@ -194,6 +199,15 @@ std::vector<HostGroup> RebalancerAdapter::ListTwoCallRanks() const {
 
 void RebalancerAdapter::Log(LogLevel level, std::string_view message) {
   node_.environment.Log(level, message);
+}
+
+void ShardAdapter::SendToClient(ConnectionId connection, ByteView messages) {
+  node_.clients.SendToClient(connection, messages);
+}
+
+void ShardAdapter::StoreResult(const SourceId& source, const TokenResult& result,
+                               const BackupPaths& paths) {
+  node_.exchange.StoreResult(source, result, paths);
 }
 
 void StorageAdapter::SendStorageMessage(MachineId destination, StoragePriority priority,

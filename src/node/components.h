@@ -4,6 +4,7 @@
 
 #include "control/rebalancer/placement_monitor.h"
 #include "control/rebalancer/rebalancer.h"
+#include "dataplane/shard/local_shard_channel.h"
 #include "node/client_gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -32,7 +33,8 @@ class ControlAdapter final : public ControlHost {
   void HandleOutcome(const Outcome& outcome) override;
   void HandleRegistryChanged() override;
   [[nodiscard]] LocalFacts GetLocalFacts() const override;
-  [[nodiscard]] StepTelemetry GetTelemetry(const CallId& call) const override;
+  void RequestTelemetry(const CallId& call,
+                        std::function<void(StepTelemetry)> handle_telemetry) override;
   void AddStatus(ClusterStatus& status) const override;
   [[nodiscard]] std::vector<LogEntry> ProposeEntries() override;
   void SaveCheckpoint(const Checkpoint& checkpoint) override;
@@ -77,7 +79,18 @@ class RebalancerAdapter final : public RebalancerHost {
   NodeComponents& node_;
 };
 
-class ClientAdapter final : public ClientChannel, public ExchangeHost {
+class ShardAdapter final : public ShardEnvironment {
+ public:
+  explicit ShardAdapter(NodeComponents& node) : node_(node) {}
+  void SendToClient(ConnectionId connection, ByteView messages) override;
+  void StoreResult(const SourceId& source, const TokenResult& result,
+                   const BackupPaths& paths) override;
+
+ private:
+  NodeComponents& node_;
+};
+
+class ClientAdapter final : public ClientChannel {
  public:
   explicit ClientAdapter(NodeEnvironment& environment) : environment_(environment) {}
   void SendToClient(ConnectionId connection, ByteView messages) override {
@@ -87,9 +100,6 @@ class ClientAdapter final : public ClientChannel, public ExchangeHost {
     return environment_.IsClientRunnable(connection);
   }
   void CloseClient(ConnectionId connection) override { environment_.CloseClient(connection); }
-  [[nodiscard]] std::uint64_t GetAvailableMemory() override {
-    return environment_.GetAvailableMemory();
-  }
 
  private:
   NodeEnvironment& environment_;
@@ -108,6 +118,7 @@ struct NodeComponents {
   ControlAdapter control_adapter{*this};
   StorageAdapter storage_adapter{*this};
   RebalancerAdapter rebalancer_adapter{*this};
+  ShardAdapter shard_adapter{*this};
   ClientAdapter clients{environment};
   ClusterState state;
   LinkMonitor monitor;
@@ -116,6 +127,9 @@ struct NodeComponents {
   std::optional<PlacementVersion> routed_placement_version;
   ControlPlane control;
   std::unique_ptr<ResultStore> store;
+  MemoryAdmission memory;
+  DataShard shard;
+  LocalShardChannel shard_channel;
   Exchange exchange;
   JobService jobs;
   DemandRecorder demand_recorder;

@@ -217,30 +217,32 @@ Time Node::PollRouter() {
 
 // Most rounds of a small step only pass tokens on. Every other part would be cold, and find nothing
 // to do. Measurements: journal/small-step-scheduling.md.
-bool Node::PollOnlyExchange() {
+bool Node::PollOnlyShard() {
   NodeComponents& parts = *parts_;
   const Time deadline = std::min(control_deadline_, control_poll_time_ + kMaxBusyPollInterval);
   if (parts.has_control_input || parts.now >= deadline) return false;
-  bool has_tokens = parts.exchange.HasStepInFlight();
+  bool has_tokens = HasStepInFlight();
   for (Port port = 0; port < kPortCount && !has_tokens; ++port)
     has_tokens = GetQueuedBytes(port) > 0;
   if (!has_tokens) return false;
-  parts.exchange.Poll(parts.state.IsServing());
-  poll_time_ = std::max(parts.now, std::min(deadline, parts.exchange.GetNextDeadline()));
-  return !parts.exchange.HasChangedCalls();
+  parts.shard_channel.Poll();
+  poll_time_ = std::max(parts.now, std::min(deadline, parts.shard_channel.GetNextDeadline()));
+  return !parts.shard_channel.HasUrgentEvents();
 }
 
 void Node::Poll(Time now) {
   NodeComponents& parts = *parts_;
   parts.now = now;
   parts.has_control_input |= parts.gateway.TakeControlFlag();
-  if (PollOnlyExchange()) return;
+  if (PollOnlyShard()) return;
   PollLinks();
   const Duration scheduling_allowance = parts.monitor.GetSchedulingAllowance();
   do {
     parts.transport.DeliverLocalMessages();
-    parts.jobs.Poll(scheduling_allowance);  // Starts the sources of new calls.
-    parts.exchange.Poll(parts.state.IsServing());
+    parts.jobs.Poll(scheduling_allowance);         // Starts the sources of new calls.
+    parts.exchange.Poll(parts.state.IsServing());  // Gives them to the shard.
+    parts.shard_channel.Poll();
+    if (parts.shard_channel.HasUrgentEvents()) parts.exchange.Poll(parts.state.IsServing());
     parts.store->Poll(now);
     parts.jobs.Poll(scheduling_allowance);  // Reports the finished ones.
     parts.gateway.ReleaseClosedConnections();
@@ -255,13 +257,16 @@ void Node::Poll(Time now) {
   control_deadline_ = std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
                                 parts.control.GetNextDeadline(), parts.store->GetNextDeadline(),
                                 parts.jobs.GetNextDeadline(), parts.rebalancer.GetNextDeadline(),
-                                parts.placement_monitor.GetNextDeadline(), router_deadline});
-  poll_time_ = std::max(now, std::min(control_deadline_, parts.exchange.GetNextDeadline()));
+                                parts.placement_monitor.GetNextDeadline(), router_deadline,
+                                parts.exchange.NeedsPoll() ? now : kNever});
+  poll_time_ = std::max(now, std::min(control_deadline_, parts.shard_channel.GetNextDeadline()));
 }
 
-StepProgress Node::GetStepProgress() const { return parts_->exchange.GetProgress(); }
+StepProgress Node::GetStepProgress() const { return parts_->shard.GetProgress(); }
 
-bool Node::HasStepInFlight() const { return parts_->exchange.HasStepInFlight(); }
+bool Node::HasStepInFlight() const {
+  return parts_->exchange.HasActiveSource() || parts_->shard.HasStepInFlight();
+}
 
 std::uint64_t Node::GetSentStepBytes() const {
   std::uint64_t byte_count = 0;
@@ -290,7 +295,7 @@ NodeStatus Node::GetStatus() const {
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
           .decided_step_count = GetDecidedStepCount(),
-          .open_token_count = parts_->exchange.GetOpenTokenCount(),
+          .open_token_count = parts_->shard.GetOpenTokenCount(),
           .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt};
 }
 

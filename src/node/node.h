@@ -10,7 +10,7 @@
 #include "base/log_level.h"
 #include "base/types.h"
 #include "control/commit/log_limits.h"
-#include "dataplane/exchange/step_progress.h"
+#include "dataplane/api/step_progress.h"
 #include "dataplane/transport/frame.h"
 #include "dataplane/transport/link_counters.h"
 #include "dataplane/transport/link_monitor.h"
@@ -65,6 +65,8 @@ struct NodeOptions {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
   LogLimits log_limits;
+  // For the simulator: the longest delay of a message between the control plane and a shard.
+  Duration max_shard_delay{};
 };
 
 struct NodeStatus {
@@ -161,14 +163,14 @@ class Node {
   void CloseLink(Port port);
   void ResetLink(Port port, LogLevel level, std::string_view reason);
   // Returns false if the other parts must be polled too.
-  [[nodiscard]] bool PollOnlyExchange();
+  [[nodiscard]] bool PollOnlyShard();
   void PollLinks();
   // Returns the router's next deadline.
   Time PollRouter();
 
   std::unique_ptr<NodeComponents> parts_;
   Time poll_time_;
-  Time control_deadline_{};  // The latest time to poll the parts other than the exchange.
+  Time control_deadline_{};  // The latest time to poll the parts other than the shard.
   Time control_poll_time_{};
   std::bitset<kPortCount> due_mtu_probes_;          // The link's next heartbeat is one.
   std::array<Time, kPortCount> mtu_probe_times_{};  // Of the latest ones.

@@ -11,7 +11,7 @@ namespace hulmesh {
 enum class RecordType : std::uint8_t {
   kPadding = 1,   // A heartbeat or a rate probe.
   kLinkMessage,   // A control message for the neighbor, valid in any epoch.
-  kEpochMessage,  // A control message for the neighbor. This and all later types need the epoch.
+  kEpochMessage,  // A control message for the neighbor. This and kRouted need the frame's epoch.
   kRouted,        // A source-routed message or a detour.
   kStepTag,       // Names the step of the records that follow in the frame.
   kDispatch,
@@ -83,8 +83,16 @@ struct StepTag {
   std::uint16_t layer = 0;
   std::uint8_t is_two_call = 0;
   DispatchDtype dtype = DispatchDtype::kBf16;
+  // The source's, when it sent the token. It is the generation of all handles in the token's tree.
+  Epoch epoch = 0;
 
   [[nodiscard]] CallId GetCall() const { return {job, index}; }
+  // Returns what all attempts of a token have in common.
+  [[nodiscard]] StepTag RemoveEpoch() const {
+    StepTag tag = *this;
+    tag.epoch = 0;
+    return tag;
+  }
   bool operator==(const StepTag&) const = default;
 };
 

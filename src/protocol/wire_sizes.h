@@ -7,14 +7,14 @@
 namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
-inline constexpr std::uint32_t kProtocolVersion = 4;
-inline constexpr std::uint32_t kLinkProtocolVersion = 7;
+inline constexpr std::uint32_t kProtocolVersion = 5;
+inline constexpr std::uint32_t kLinkProtocolVersion = 8;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;
 inline constexpr std::size_t kMaxRecordBytes = 3 * kMaxFrameBytes / 4 - (16 << 10);
 // Precedes the records of one step within a frame.
-inline constexpr std::size_t kStepTagRecordBytes = 40;
+inline constexpr std::size_t kStepTagRecordBytes = 44;
 
 // A dispatch record is the header, the subtree below the link, and the row.
 inline constexpr std::size_t kDispatchHeaderBytes = 14;

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "dataplane/exchange/step_progress.h"
+#include "dataplane/api/step_progress.h"
 
 namespace hulmesh {
 

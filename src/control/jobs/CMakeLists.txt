@@ -1,1 +1,1 @@
-hulmesh_add_module(jobs DEPENDS hulmesh_control hulmesh_exchange hulmesh_registry)
+hulmesh_add_module(jobs DEPENDS hulmesh_control hulmesh_exchange TEST_DEPENDS hulmesh_shard)

@@ -452,8 +452,7 @@ void CallTracker::SendSkipReport(const Job& job, JobCalls& job_calls) {
                                  MachineSet(std::span(&machine_, 1))});
 }
 
-CallProgress CallTracker::MakeProgress(const Inquiry& inquiry) const {
-  const CallWait wait = exchange_.DescribeWait(inquiry.call);
+CallProgress CallTracker::MakeProgress(const Inquiry& inquiry, const CallWait& wait) const {
   CallProgress progress{inquiry.call,      inquiry.version,        CallPhase::kNotSubmitted,
                         std::nullopt,      wait.has_open_requests, wait.awaited_holders,
                         wait.loading_hosts};

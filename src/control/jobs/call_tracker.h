@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
+#include "control/exchange/exchange.h"
 #include "control/jobs/client_channel.h"
 #include "control/jobs/job_messages.h"
 #include "control/registry/job_table.h"
-#include "dataplane/exchange/exchange.h"
 
 namespace hulmesh {
 
@@ -41,7 +41,7 @@ class CallTracker {
   void Poll();
   [[nodiscard]] Time GetNextDeadline() const;
 
-  [[nodiscard]] CallProgress MakeProgress(const Inquiry& inquiry) const;
+  [[nodiscard]] CallProgress MakeProgress(const Inquiry& inquiry, const CallWait& wait) const;
   [[nodiscard]] std::size_t GetOpenCallCount(JobId job) const;
   // True if this rank has returned into a two-call step of `job` after its barrier.
   [[nodiscard]] bool HasMissedBarrier(JobId job) const;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "dataplane/exchange/test_cluster.h"
+#include "control/exchange/test_cluster.h"
 
 namespace hulmesh {
 namespace {

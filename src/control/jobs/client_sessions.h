@@ -3,11 +3,11 @@
 #include <map>
 #include <optional>
 
+#include "control/exchange/exchange.h"
 #include "control/jobs/call_tracker.h"
 #include "control/jobs/client_channel.h"
 #include "control/jobs/job_messages.h"
 #include "control/plane/cluster_state.h"
-#include "dataplane/exchange/exchange.h"
 
 namespace hulmesh {
 

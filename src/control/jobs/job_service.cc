@@ -32,6 +32,7 @@ JobService::JobService(const ClusterState& state, const LogLimits& limits, Trans
                        SyncHandler request_sync, const Time& now)
     : state_(state),
       transport_(transport),
+      exchange_(exchange),
       request_sync_(std::move(request_sync)),
       now_(now),
       calls_(state.machine, state.config, state.registry.jobs, exchange, clients, outbox_, now),
@@ -77,9 +78,7 @@ void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
       AddReport(content);
     } else if constexpr (std::is_same_v<Message, Inquiry>) {
       to_children_.push_back(message);
-      CallProgress progress = calls_.MakeProgress(content);
-      progress.is_client_paused = sessions_.IsClientPaused(content.call.job);
-      outbox_.to_root.emplace_back(std::move(progress));
+      AnswerInquiry(content);
     } else if constexpr (std::is_same_v<Message, DispatchBarrier>) {
       to_children_.push_back(message);
       calls_.HandleBarrier(content.call);
@@ -93,6 +92,16 @@ void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
     }
   };
   std::visit(handle, message);
+}
+
+void JobService::AnswerInquiry(const Inquiry& inquiry) {
+  exchange_.RequestWait(inquiry.call,
+                        [this, inquiry, epoch = state_.record.epoch](const CallWait& wait) {
+                          if (epoch != state_.record.epoch) return;
+                          CallProgress progress = calls_.MakeProgress(inquiry, wait);
+                          progress.is_client_paused = sessions_.IsClientPaused(inquiry.call.job);
+                          outbox_.to_root.emplace_back(std::move(progress));
+                        });
 }
 
 void JobService::AddReport(const CallReport& report) {

@@ -48,12 +48,14 @@ class JobService {
 
  private:
   void HandleMessage(MachineId sender, const JobMessage& message);
+  void AnswerInquiry(const Inquiry& inquiry);
   void AddReport(const CallReport& report);
   // Returns nullptr unless this machine is the serving root.
   [[nodiscard]] RootRole* FindRootRole();
 
   const ClusterState& state_;
   Transport& transport_;
+  Exchange& exchange_;
   const SyncHandler request_sync_;
   const Time& now_;
   JobOutbox outbox_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -48,8 +49,10 @@ class ControlHost {
   virtual void HandleRegistryChanged() = 0;
 
   [[nodiscard]] virtual LocalFacts GetLocalFacts() const = 0;
-  // Returns this machine's part in a committed call. It precedes the call's HandleOutcome.
-  [[nodiscard]] virtual StepTelemetry GetTelemetry(const CallId& call) const = 0;
+  // Calls the handler, at once or later, with this machine's part in a committed call. It precedes
+  // the call's HandleOutcome.
+  virtual void RequestTelemetry(const CallId& call,
+                                std::function<void(StepTelemetry)> handle_telemetry) = 0;
   // Adds the jobs, the pending steps, the links' weights and, on the root, the result counts.
   virtual void AddStatus(ClusterStatus& status) const = 0;
   // Called in each Poll of the serving root once all earlier entries are applied. The entries are

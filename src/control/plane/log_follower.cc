@@ -70,8 +70,10 @@ void LogFollower::AdoptBatch(ByteView encoded_batch) {
     child_positions_[port] = batch.base.position + batch.entries.size();
   }
   if (const Outcome* outcome = FindLastCommit(batch)) {
-    telemetry_ = host_.GetTelemetry(outcome->call);
-    RecordLinkRates(state_, telemetry_);
+    host_.RequestTelemetry(outcome->call, [this](StepTelemetry telemetry) {
+      telemetry_ = std::move(telemetry);
+      RecordLinkRates(state_, telemetry_);
+    });
   }
   replica_.ApplyBatch(batch, encoded_batch,
                       [&](const Outcome& outcome) { host_.HandleOutcome(outcome); });

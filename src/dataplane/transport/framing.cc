@@ -135,8 +135,10 @@ void Transport::HandleFrame(Port port, Epoch epoch, std::span<const ReceivedReco
     count = 1;
     const RecordType type = records[0].GetType();
     // The comparison is repeated because a record of this frame may start the frame's epoch.
-    const bool is_current = epoch == epoch_ && is_member_;
-    if (type == RecordType::kPadding || (type != RecordType::kLinkMessage && !is_current)) continue;
+    // The handler decides on step records, by the epoch in their tag.
+    const bool is_valid =
+        is_member_ && (epoch == epoch_ || type == RecordType::kStepTag || IsStepRecord(type));
+    if (type == RecordType::kPadding || (type != RecordType::kLinkMessage && !is_valid)) continue;
     if (type == RecordType::kLinkMessage || type == RecordType::kEpochMessage) {
       listener_.HandleNeighborMessage(port, records[0].head.subspan(sizeof(RecordHeader)));
     } else if (type == RecordType::kStepTag) {

@@ -46,7 +46,7 @@ class StepRecordHandler {
  public:
   virtual ~StepRecordHandler() = default;
 
-  // Returns nullptr if the call is decided.
+  // Returns nullptr if the records with this tag are to be dropped.
   [[nodiscard]] virtual StepStream* FindOrOpenStream(const StepTag& tag) = 0;
   // Takes consecutive dispatch and combine records.
   virtual void HandleStepRecords(StepStream& stream, Port port,
@@ -54,8 +54,8 @@ class StepRecordHandler {
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
-// epoch a record arrives exactly once, unless a link goes down, which leads to a new epoch; records
-// of other epochs and of decided steps are dropped.
+// epoch a record arrives exactly once, unless a link goes down, which leads to a new epoch.
+// Messages of other epochs are dropped.
 class Transport {
  public:
   // The references must outlive the transport.
@@ -96,6 +96,7 @@ class Transport {
     links_[port].queue.SetCacheBypass(bypasses_cache);
   }
 
+  [[nodiscard]] Epoch GetEpoch() const { return epoch_; }
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   void DeliverLocalMessages();
   [[nodiscard]] const LinkByteCounts& GetByteCounts(Port port) const { return links_[port].counts; }

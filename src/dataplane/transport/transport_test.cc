@@ -126,7 +126,7 @@ TEST(TransportTest, GivesBulkRecordsOneSixteenthOfSaturatedLink) {
               0.01);
 }
 
-TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
+TEST(TransportTest, DropsMessagesOfStaleEpochAndRecordsOfDecidedStep) {
   TestNetwork network({3, 1, 1});
   std::vector<std::uint32_t> handles;
   CollectHandles(network, handles);
@@ -135,9 +135,11 @@ TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
   network.DeliverFrames();
   ++network.epoch.epoch;
   network.machines[1].transport->BeginEpoch(network.epoch, true);
-  SendTerm(network, 8, 2, 0);
+  network.machines[0].transport->SendToNeighbor(0, Bytes{1}, /*outlives_epoch=*/false);
+  network.machines[0].transport->SendUnicast(Channel::kControl, 1, Bytes{2});
   network.DeliverFrames();
   EXPECT_THAT(handles, IsEmpty());
+  EXPECT_THAT(network.machines[1].messages, IsEmpty());
 }
 
 TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {

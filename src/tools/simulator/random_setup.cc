@@ -61,6 +61,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
       options.log_limits.retention_time = 0s;
     }
   }
+  if (scheduler.DrawBool(0.5)) options.max_shard_delay = scheduler.DrawLogUniform(100us, 30ms);
   return options;
 }
 

@@ -52,7 +52,8 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
       node_(cluster.GetConfig(),
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
-             .log_limits = cluster.GetOptions().log_limits},
+             .log_limits = cluster.GetOptions().log_limits,
+             .max_shard_delay = cluster.GetOptions().max_shard_delay},
             *this, disk, scheduler_.GetTime()) {}
 
 void SimulatedProcess::SetPaused(bool is_paused) {

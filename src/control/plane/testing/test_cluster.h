@@ -50,8 +50,9 @@ class TestCluster {
     void HandleOutcome(const Outcome& outcome) override { applied_steps.push_back(outcome.step); }
     void HandleRegistryChanged() override {}
     [[nodiscard]] LocalFacts GetLocalFacts() const override { return facts; }
-    [[nodiscard]] StepTelemetry GetTelemetry(const CallId& call) const override {
-      return {{LinkLoad{100 * call.index + state.machine}}, {{0, 1}}};
+    void RequestTelemetry(const CallId& call,
+                          std::function<void(StepTelemetry)> handle_telemetry) override {
+      handle_telemetry({{LinkLoad{100 * call.index + state.machine}}, {{0, 1}}});
     }
     void AddStatus(ClusterStatus& status) const override { status.result_counts.emplace(); }
     [[nodiscard]] std::vector<LogEntry> ProposeEntries() override {

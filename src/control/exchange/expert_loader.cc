@@ -1,0 +1,156 @@
+#include "control/exchange/expert_loader.h"
+
+#include "base/text.h"
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+const std::vector<ExpertId>& GetLayerRow(const PlacementRows& rows, std::size_t layer) {
+  return rows[rows.size() == 1 ? 0 : layer];
+}
+
+bool IsSubset(const PlacementRows& subset, const PlacementRows& superset) {
+  for (std::size_t layer = 0; layer < std::max(subset.size(), superset.size()); ++layer) {
+    if (!std::ranges::includes(GetLayerRow(superset, layer), GetLayerRow(subset, layer))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+PlacementRows IntersectRows(const PlacementRows& left, const PlacementRows& right) {
+  PlacementRows rows(std::max(left.size(), right.size()));
+  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+    std::ranges::set_intersection(GetLayerRow(left, layer), GetLayerRow(right, layer),
+                                  std::back_inserter(rows[layer]));
+  }
+  return rows;
+}
+
+PlacementRows SubtractRows(const PlacementRows& left, const PlacementRows& right) {
+  PlacementRows rows(std::max(left.size(), right.size()));
+  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+    std::ranges::set_difference(GetLayerRow(left, layer), GetLayerRow(right, layer),
+                                std::back_inserter(rows[layer]));
+  }
+  return rows;
+}
+
+// Returns the hosts of each entry of `experts` in those of `placements` that are not null.
+std::vector<HostLists> ListReplicaHosts(
+    const PlacementRows& experts, std::initializer_list<const VersionedPlacement*> placements) {
+  std::vector<HostLists> rows(experts.size());
+  for (int layer = 0; layer < std::ssize(rows); ++layer) {
+    for (const ExpertId expert : experts[layer]) {
+      MachineSet hosts;
+      for (const VersionedPlacement* each : placements) {
+        if (each != nullptr) hosts = hosts | MachineSet(each->placement->GetHosts(layer, expert));
+      }
+      rows[layer].push_back(hosts.ToVector());
+    }
+  }
+  return rows;
+}
+
+// Returns the experts of `machine` in slot order, or no row if `placement` is null.
+PlacementRows ListSlotExperts(const VersionedPlacement* placement, MachineId machine,
+                              int machine_count) {
+  PlacementRows rows;
+  if (placement == nullptr) return rows;
+  for (const std::span<const ExpertId> row : placement->placement->GetRows()) {
+    const std::size_t slot_count = row.size() / machine_count;
+    const auto slots = row.subspan(machine * slot_count, slot_count);
+    std::erase(rows.emplace_back(slots.begin(), slots.end()), kNoExpert);
+  }
+  return rows;
+}
+
+}  // namespace
+
+bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
+                                   int machine_count) {
+  const LogPosition position = placements.GetChangePosition();
+  if (std::exchange(change_position_, position) == position) return false;
+  is_initial_placement_ = placements.IsInitial();
+  PlacementRows required_experts = placements.GetRequiredExperts(machine);
+  const VersionedPlacement* prepared = placements.FindPrepared();
+  bool is_new_preparation = false;
+  prepared_experts_.clear();
+  if (prepared != nullptr) {
+    is_new_preparation = std::exchange(prepared_version_, prepared->version) != prepared->version;
+    prepared_experts_ = ListHostedExperts({{prepared->placement.get()}}, machine, machine_count);
+  }
+  current_experts_ =
+      ListHostedExperts({{placements.GetCurrent().placement.get()}}, machine, machine_count);
+  gains_experts_ = prepared != nullptr && !IsSubset(prepared_experts_, current_experts_);
+  const bool drops_experts = !IsSubset(*confirmed_experts_, required_experts);
+  SetConfirmedExperts(IntersectRows(*confirmed_experts_, required_experts));
+  // The worker may reject any new placement. A failed load is repeated for each change.
+  if (required_experts == required_experts_ && !is_new_preparation && error_.empty()) return false;
+  required_experts_ = std::move(required_experts);
+  RepeatRequest();
+  if (requested_experts_)
+    requested_experts_ = IntersectRows(*requested_experts_, required_experts_);
+  is_loaded_ = !is_new_preparation && IsSubset(required_experts_, *confirmed_experts_);
+  return drops_experts;
+}
+
+void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine, int machine_count) {
+  const WorkerTable& workers = registry.workers;
+  const ClientDescription& client = workers.GetWorker(machine).client;
+  if (!client.LoadsOnRequest() || client.model_id.empty()) return;
+  const auto update_field = [&](auto& field, auto value) {
+    if (field != value) RepeatRequest();
+    field = std::move(value);
+  };
+  update_field(replicas_.modified_ranks,
+               workers.FindMachinesInState(client.model_id, WeightState::kModified).ToVector());
+  update_field(replicas_.inconsistent_ranks,
+               workers.FindMachinesInState(client.model_id, WeightState::kInconsistent).ToVector());
+  if (std::exchange(replicas_position_, change_position_) == change_position_) return;
+  const PlacementTable& table = registry.placements;
+  update_field(replicas_.hosts,
+               ListReplicaHosts(required_experts_, {&table.GetCurrent(), table.FindRetiring()}));
+  update_field(replicas_.prepared_hosts,
+               ListReplicaHosts(required_experts_, {table.FindPrepared()}));
+  update_field(replicas_.current_slots,
+               ListSlotExperts(&table.GetCurrent(), machine, machine_count));
+  update_field(replicas_.prepared_slots,
+               ListSlotExperts(table.FindPrepared(), machine, machine_count));
+}
+
+void ExpertLoader::RepeatRequest() {
+  needs_request_ = true;
+  error_.clear();
+}
+
+void ExpertLoader::SetConfirmedExperts(PlacementRows experts) {
+  confirmed_experts_ = std::make_shared<PlacementRows>(std::move(experts));
+  holds_current_experts_ = has_loaded_once_ && IsSubset(current_experts_, *confirmed_experts_);
+}
+
+LoadExperts ExpertLoader::TakeRequest() {
+  needs_request_ = false;
+  requested_experts_ = required_experts_;
+  return LoadExperts{++request_id_,
+                     is_initial_placement_,
+                     required_experts_,
+                     prepared_experts_,
+                     SubtractRows(required_experts_, current_experts_),
+                     replicas_};
+}
+
+void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
+  if (!requested_experts_ || reply.request_id != request_id_) return;
+  if (reply.error.empty()) {
+    has_loaded_once_ = true;
+    SetConfirmedExperts(std::move(*requested_experts_));
+    is_loaded_ |= !needs_request_;
+  } else if (!needs_request_) {
+    error_ = TruncateText(reply.error, kMaxTextBytes);
+  }
+  requested_experts_.reset();
+}
+
+}  // namespace hulmesh

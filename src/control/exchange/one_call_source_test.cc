@@ -1,0 +1,284 @@
+#include <gmock/gmock.h>
+
+#include "control/exchange/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+using Result = TestMachine::Result;
+
+constexpr CallId kCall{ExchangeCluster::kJob, 0};
+
+class OneCallSourceTest : public testing::Test, public ExchangeCluster {
+ public:
+  void ExpectResult(const Result& result) {
+    EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
+    for (const TestMachine& machine : machines) EXPECT_FALSE(machine.exchange->HasStepInFlight());
+  }
+  [[nodiscard]] Failure GetFailure() {
+    return GetExchange(0).GetSourceState(kCall).failure.value_or(Failure{.message = "none"});
+  }
+};
+
+TEST_F(OneCallSourceTest, SumsTheTermsOfTheNearestHosts) {
+  StartWorkers({1, 2, 3, 4});
+  StartCall(0, MakeSubmit({0, 1}));
+  EXPECT_TRUE(DescribeWait(3, kCall).has_open_requests);
+  AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+  EXPECT_THAT(GetTelemetry(3, kCall).experts, SizeIs(1));
+  EXPECT_GT(GetTelemetry(0, kCall).links[0].step_bytes, 0);
+}
+
+TEST_F(OneCallSourceTest, UsesReplicaOfAbsentWorker) {
+  StartWorkers({1, 2, 4});
+  StartCall(0, MakeSubmit({0, 1}));
+  AnswerRequests({1, 4});
+  ExpectResult({0, 41});
+}
+
+TEST_F(OneCallSourceTest, UsesNoConnectedWorkerThatTheLogHasDetached) {
+  StartWorkers({1, 2});
+  ApplyEntry(WorkersDetached{MakeRanges(1)});
+  StartCall(0, MakeSubmit({0, -1}));
+  AnswerRequests({1, 2});
+  ExpectResult({0, 2});
+}
+
+TEST_F(OneCallSourceTest, UsesNoWorkerOfAReturningMachineWhoseLogLacksTheJobsStart) {
+  StartWorkers({1, 3});
+  runs_automatically = false;
+  StartCall(0, MakeSubmit({0, 1}));
+  PollMachine(0);
+  const LogPosition position = std::exchange(registry.position, 0);
+  GetExchange(1).EndEpoch();
+  GetExchange(1).HandleRegistryChanged();
+  networks[0].DeliverFrames();
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  registry.position = position;
+  GetExchange(1).HandleRegistryChanged();
+  runs_automatically = true;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    AdvanceTime(std::chrono::milliseconds(100));
+    AnswerRequests({1, 3});
+  }
+  ExpectResult({0, 31});
+}
+
+TEST_F(OneCallSourceTest, IgnoresLateReplyOfPausedWorker) {
+  StartWorkers({1, 2, 3, 4});
+  StartCall(0, MakeSubmit({0, 1}));
+  GetExchange(3).SetWorkerPaused(true);
+  AnswerRequests({1});
+  GetExchange(3).SetWorkerPaused(false);
+  AnswerRequests({3, 4});
+  ExpectResult({0, 41});
+}
+
+TEST_F(OneCallSourceTest, RefusesOnlyTheSlotWhoseExpertRaisesOnEveryReplica) {
+  StartWorkers({1, 2});
+  StartCall(0, MakeSubmit({0, 0}));
+  SendReply(1, machines[1].requests.at(0), /*failed_slots=*/2);
+  SendReply(1, machines[1].requests.at(1));
+  SendReply(2, machines[2].requests.at(0), /*failed_slots=*/2);
+  ExpectResult({2, 0});
+}
+
+TEST_F(OneCallSourceTest, WaitsForFirstWorkerOnlyUntilTheDeadline) {
+  StartCall(0, MakeSubmit({0, -1, 1, -1}), now + 3s);
+  AdvanceTime(1s);
+  EXPECT_THAT(machines[0].results[0], IsEmpty());
+  StartWorkers({2});
+  AdvanceTime(1s);
+  AnswerRequests({2});
+  AdvanceTime(2s);
+  EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, Result{0, 2}), Pair(1, Result{1, 0})));
+}
+
+TEST_F(OneCallSourceTest, SendsNoRequestBeforeTheWorkerHasConfirmedItsExperts) {
+  AttachWorker(1);
+  StartCall(0, MakeSubmit({0, -1}));
+  AdvanceTime(1h);
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  EXPECT_THAT(DescribeWait(0, kCall).loading_hosts.ToVector(), ElementsAre(1));
+  ConfirmLoad(1);
+  AdvanceTime(1s);
+  AnswerRequests({1});
+  ExpectResult({0, 1});
+}
+
+TEST_F(OneCallSourceTest, RefusesExpertWhoseLoadFailed) {
+  AttachWorker(1);
+  ConfirmLoad(1, "out of memory");
+  StartCall(0, MakeSubmit({0, -1}));
+  ExpectResult({1, 0});
+  EXPECT_EQ(GetExchange(1).GetLoadState().error, "out of memory");
+}
+
+TEST_F(OneCallSourceTest, FailsCallThatReachesAnOwnerThatTheJobHasNotAccepted) {
+  StartWorkers({1, 2, 1});
+  StartCall(0, MakeSubmit({0, -1}));
+  EXPECT_EQ(GetFailure().code, FailureCode::kOwnerChange);
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  EXPECT_THAT(machines[0].missing_row_counts, IsEmpty());
+}
+
+TEST_F(OneCallSourceTest, AcceptsNewOwnerWithTheSameModelAndSkipsAnotherModel) {
+  ApplyEntry(JobStarted{kJob, "a"});
+  StartWorkers({1, 1, 4}, "a");
+  StartWorkers({3}, "b");
+  StartCall(0, MakeSubmit({0, 1}));
+  AnswerRequests({1, 3, 4});
+  ExpectResult({0, 41});
+}
+
+TEST_F(OneCallSourceTest, NamesBothModelsWhenNoReplicaHasThatOfTheJob) {
+  ApplyEntry(JobStarted{kJob, "a"});
+  StartWorkers({1}, "b");
+  StartCall(0, MakeSubmit({0, -1}));
+  EXPECT_EQ(GetFailure().code, FailureCode::kModelMismatch);
+  EXPECT_THAT(GetFailure().message, AllOf(HasSubstr("'a'"), HasSubstr("'b'")));
+}
+
+TEST_F(OneCallSourceTest, SendsOnlyUnfinishedTokensInNewEpochAndSealsAgain) {
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, -1, 1, -1}));
+  AnswerRequests({1});
+  BeginEpoch();
+  RunUntilIdle();
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  EXPECT_THAT(machines[3].requests, SizeIs(1));
+  AnswerRequests({3});
+  BeginEpoch();
+  RunUntilIdle();
+  EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, Result{0, 1}), Pair(1, Result{0, 3})));
+  ASSERT_THAT(machines[0].seals, SizeIs(2));
+  EXPECT_EQ(machines[0].seals[1].epoch, registry.epoch);
+  EXPECT_GT(GetTelemetry(0, kCall).links[0].step_bytes, 0);
+}
+
+// The new epoch gives the entry of token 0 on machine 0 to token 1.
+TEST_F(OneCallSourceTest, AddsNoLateAnswerToTheTokenThatHasItsHandleInALaterEpoch) {
+  StartWorkers({1});
+  Submit submit = MakeSubmit({0, -1, 0, -1});
+  submit.weights[2] = 5;
+  StartCall(0, submit);
+  runs_automatically = false;
+  SendReply(1, machines[1].requests.at(0));
+  const Bytes frame = ConcatenateBytes(networks[0].machines[1].transport->FillFrame(1, 1024).parts);
+  const auto deliver_frame = [&] {
+    ASSERT_EQ(networks[0].machines[0].transport->HandleLinkBytes(0, frame), frame.size());
+  };
+  deliver_frame();
+  runs_automatically = true;
+  BeginEpoch();
+  RunUntilIdle();
+  deliver_frame();
+  AnswerRequests({1});
+  EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, Result{0, 1}), Pair(1, Result{0, 5})));
+}
+
+TEST_F(OneCallSourceTest, HasAtMostHalfOfTheBatchOfALongStepInFlight) {
+  config.link_bytes_per_second = 1000;
+  StartWorkers({1});
+  StartCall(0, MakeSubmit(std::vector<ExpertId>(800, 0)));
+  for (int count = 0; count < 10; ++count) AdvanceTime(1min);
+  EXPECT_THAT(machines[1].requests, SizeIs(200));
+  AnswerRequests({1});
+  EXPECT_THAT(machines[0].results[0], SizeIs(400));
+}
+
+TEST_F(OneCallSourceTest, SendsNothingForPadding) {
+  StartCall(0, MakeSubmit(std::vector<ExpertId>(2000, kNoExpert)));
+  EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
+  EXPECT_THAT(machines[0].results, IsEmpty());
+  EXPECT_EQ(GetTelemetry(0, kCall).links[0].step_bytes, 0);
+}
+
+TEST_F(OneCallSourceTest, TakesTheDtypeFromTheCall) {
+  StartWorkers({1});
+  Submit submit = MakeSubmit({0, -1});
+  StartCall(0, submit);
+  submit.index = 1;
+  submit.dtype = DispatchDtype::kFp8;
+  StartCall(0, submit);
+  EXPECT_EQ(machines[1].requests.at(0).message.dtype, DispatchDtype::kBf16);
+  EXPECT_EQ(machines[1].requests.at(1).message.dtype, DispatchDtype::kFp8);
+}
+
+TEST_F(OneCallSourceTest, FailsBatchThatDoesNotFitTheMemoryWithBothNumbers) {
+  machines[0].available_memory = 12345;
+  StartCall(0, MakeSubmit(std::vector<ExpertId>(2000, 0)));
+  EXPECT_EQ(GetFailure().code, FailureCode::kNoCapacity);
+  EXPECT_THAT(GetFailure().message, AllOf(HasSubstr("32000"), HasSubstr("12345")));
+}
+
+TEST_F(OneCallSourceTest, FailsCallWithInvalidExpertId) {
+  StartCall(0, MakeSubmit({0, 2}));
+  EXPECT_THAT(GetFailure().message, HasSubstr("expert id=2"));
+}
+
+TEST_F(OneCallSourceTest, ServesOtherRanksAfterItsOwnSourceIsDropped) {
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, 1}));
+  StartCall(1, MakeSubmit({0, 1}));
+  GetExchange(1).DropSource(kCall);
+  AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+  EXPECT_THAT(machines[1].results, IsEmpty());
+}
+
+TEST_F(OneCallSourceTest, GivesNoAnswerOfADroppedSourceToItsSuccessor) {
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, -1}));
+  GetExchange(0).DropSource(kCall);
+  ApplyEntry(JobStarted{kJob});
+  StartCall(0, MakeSubmit({1, -1}));
+  AnswerRequests({1, 3});
+  ExpectResult({0, 3});
+}
+
+TEST_F(OneCallSourceTest, ClosesDecidedCallAndIgnoresItsReplies) {
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, 1}));
+  ApplyEntry(CallDecided{{.call = kCall, .failure = Failure{}}});
+  AnswerRequests({1, 3});
+  EXPECT_THAT(machines[0].results, IsEmpty());
+  for (const TestMachine& machine : machines) EXPECT_EQ(machine.GetOpenTokenCount(), 0);
+}
+
+TEST_F(OneCallSourceTest, DropsMovedExpertOnlyAfterItsOpenRequests) {
+  StartWorkers({1, 5});
+  StartCall(0, MakeSubmit({0, -1}));
+  ApplyEntry(PlacementStaged{1, 8, false, {{0, 3, {1, 1, 0}}}});
+  ApplyEntry(PlacementPrepared{1});
+  RunUntilIdle();
+  EXPECT_FALSE(GetExchange(5).GetLoadState().is_loaded);
+  EXPECT_THAT(machines[1].loads.back().experts, ElementsAre(ElementsAre(0)));
+  EXPECT_THAT(machines[1].loads.back().prepared_experts, ElementsAre(IsEmpty()));
+  EXPECT_FALSE(GetExchange(1).GetLoadState().is_loaded);
+  ConfirmLoad(1);
+  ConfirmLoad(5);
+  EXPECT_TRUE(GetExchange(5).GetLoadState().is_loaded);
+  ApplyEntry(PlacementSwitched{});
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 0);
+  ApplyEntry(PlacementRetired{});
+  RunUntilIdle();
+  EXPECT_THAT(machines[1].loads, SizeIs(2));
+  SendReply(1, machines[1].requests.at(0), /*failed_slots=*/1);
+  EXPECT_THAT(machines[1].loads.back().experts, ElementsAre(IsEmpty()));
+  AnswerRequests({5});
+  ExpectResult({0, 5});
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,158 @@
+#include "control/exchange/worker_manager.h"
+
+#include "control/registry/replica_approval.h"
+
+namespace hulmesh {
+namespace {
+
+// A change of the placement waits this long for a paused worker that must load an expert.
+constexpr auto kPausedLoadTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+void WorkerManager::SetWorker(ConnectionId connection) {
+  if (connection == (worker_ ? worker_->connection : 0)) return;
+  DetachWorker();
+  if (connection == 0) return;
+  const WorkerRecord& record = context_.registry.workers.GetWorker(context_.machine);
+  worker_ = std::exchange(detached_worker_, std::nullopt);
+  if (worker_ && worker_->connection == connection && worker_->client == record.client.id) {
+    worker_->loader.RepeatRequest();
+  } else {
+    worker_ = Worker{connection, record.client.id};
+  }
+  worker_->change_position = record.change_position;
+  worker_->attach_time = context_.now;
+  has_had_worker_ = true;
+  HandleRegistryChanged();
+}
+
+void WorkerManager::DetachWorker() {
+  pause_time_ = kNever;
+  if (worker_) detached_worker_ = std::exchange(worker_, std::nullopt);
+}
+
+WorkerManager::Worker* WorkerManager::FindWorker(ConnectionId connection) {
+  std::optional<Worker>& worker = worker_ ? worker_ : detached_worker_;
+  return worker && worker->connection == connection ? &*worker : nullptr;
+}
+
+void WorkerManager::SetWorkerPaused(bool is_paused) {
+  pause_time_ = is_paused ? std::min(pause_time_, context_.now) : kNever;
+}
+
+void WorkerManager::HandleConnectionClosed(ConnectionId connection) {
+  if (FindWorker(connection) == nullptr) return;
+  DetachWorker();
+  detached_worker_.reset();
+}
+
+void WorkerManager::HandleRegistryChanged() {
+  if (!worker_) return;
+  if (worker_->client != context_.registry.workers.GetWorker(context_.machine).client.id) {
+    return DetachWorker();
+  }
+  if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine,
+                                      context_.config.GetMachineCount())) {
+    ++withdrawal_count_;
+  }
+  worker_->loader.FollowReplicas(context_.registry, context_.machine,
+                                 context_.config.GetMachineCount());
+}
+
+void WorkerManager::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
+  if (Worker* worker = FindWorker(connection)) worker->loader.HandleReply(reply);
+}
+
+bool WorkerManager::IsWorkerAvailable() const {
+  if (context_.config.expert_mode == ExpertMode::kBuiltin) return true;
+  return worker_ && !IsPaused() && worker_->loader.HoldsCurrentExperts() &&
+         std::ranges::count(context_.shards.GetStatuses(), worker_->connection,
+                            &shard_event::ShardStatus::busy_worker) == 0;
+}
+
+bool WorkerManager::IsWorkerBusy() const { return worker_ && !IsPaused() && !IsWorkerAvailable(); }
+
+ExpertLoadState WorkerManager::GetLoadState(const MachineSet& avoided_hosts) const {
+  // The root must know that the worker is gone when it decides on the Switch.
+  if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
+  ExpertLoadState state = worker_->loader.GetState();
+  if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
+  // Only the worker knows of a write that no step has used.
+  const bool needs_approval = !FindCheckpointReceivers(context_.registry, context_.machine,
+                                                       context_.config.GetMachineCount())
+                                   .IsEmpty();
+  if (IsLastPreparedHost(avoided_hosts)) {
+    state.is_loaded = false;
+  } else if (!worker_->loader.GainsExperts() && !needs_approval) {
+    return {};
+  }
+  if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)
+    state.error = fmt::format("it has been silent for {} s", kPausedLoadTimeout.count());
+  return state;
+}
+
+bool WorkerManager::IsLastPreparedHost(const MachineSet& avoided_hosts) const {
+  const PlacementTable& table = context_.registry.placements;
+  const Placement& current = *table.GetCurrent().placement;
+  const Placement& prepared = *table.FindPrepared()->placement;
+  const auto is_serving = [&](MachineId host) {
+    return host != context_.machine && context_.registry.members.Contains(host) &&
+           !avoided_hosts.Contains(host);
+  };
+  const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, context_.machine,
+                                               context_.config.GetMachineCount());
+  for (int layer = 0; layer < std::ssize(rows); ++layer) {
+    for (const ExpertId expert : rows[layer]) {
+      const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
+      if (std::ranges::binary_search(hosts, context_.machine) &&
+          std::ranges::none_of(hosts, is_serving) &&
+          std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+WorkerSnapshot WorkerManager::MakeSnapshot() const {
+  const WorkerRecord& record = context_.registry.workers.GetWorker(context_.machine);
+  WorkerSnapshot snapshot{.is_recorded = record.is_attached,
+                          .awaits_reconnection = record.is_attached && !has_had_worker_,
+                          .detach_position = record.detach_position,
+                          .withdrawal_count = withdrawal_count_,
+                          .is_paused = IsPaused()};
+  if (!worker_) return snapshot;
+  snapshot.connection = worker_->connection;
+  snapshot.client = worker_->client;
+  snapshot.model_hash = HashModelId(record.client.model_id);
+  snapshot.change_position = worker_->change_position;
+  snapshot.attach_time = worker_->attach_time;
+  snapshot.is_loading = worker_->loader.IsLoading();
+  snapshot.holds_current_experts = worker_->loader.HoldsCurrentExperts();
+  snapshot.confirmed_experts = worker_->loader.GetConfirmedExperts();
+  return snapshot;
+}
+
+bool WorkerManager::UpdateSnapshot(ForwardingSnapshot& snapshot) {
+  WorkerSnapshot worker = MakeSnapshot();
+  if (worker == snapshot.worker) return false;
+  snapshot.worker = std::move(worker);
+  snapshot.worker_version = ++snapshot_version_;
+  return true;
+}
+
+bool WorkerManager::HasPendingLoad() const {
+  return worker_ && worker_->loader.HasRequest() &&
+         std::ranges::all_of(context_.shards.GetStatuses(), [&](const auto& status) {
+           return status.worker_version == snapshot_version_ &&
+                  status.drained_withdrawal_count == withdrawal_count_;
+         });
+}
+
+void WorkerManager::Poll() {
+  if (!worker_ || !HasPendingLoad()) return;
+  context_.send_to_client(worker_->connection, EncodeClientMessage(worker_->loader.TakeRequest()));
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "control/exchange/exchange_context.h"
+#include "control/exchange/expert_loader.h"
+
+namespace hulmesh {
+
+// Follows this machine's worker: its attachment, its pauses, and the experts that it must load. It
+// requests a load only once each shard knows of it, so that none refuses an expert that the worker
+// has confirmed meanwhile, and only once no shard can have a request for an expert that it drops.
+class WorkerManager {
+ public:
+  explicit WorkerManager(const ExchangeContext& context) : context_(context) {}
+
+  // These have the contracts of the Exchange methods.
+  void SetWorker(ConnectionId connection);
+  void SetWorkerPaused(bool is_paused);
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleRegistryChanged();
+  void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
+  [[nodiscard]] bool IsWorkerAvailable() const;
+  [[nodiscard]] bool IsWorkerBusy() const;
+  [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& avoided_hosts) const;
+
+  // Sets the worker's fields, and returns whether they have changed. It must follow each change.
+  bool UpdateSnapshot(ForwardingSnapshot& snapshot);
+  // True if Poll would send a LoadExperts.
+  [[nodiscard]] bool HasPendingLoad() const;
+  void Poll();
+
+ private:
+  struct Worker {
+    ConnectionId connection = 0;
+    ClientId client = 0;
+    LogPosition change_position = 0;
+    ExpertLoader loader;
+    Time attach_time{};
+  };
+
+  [[nodiscard]] bool IsPaused() const { return pause_time_ != kNever; }
+  [[nodiscard]] WorkerSnapshot MakeSnapshot() const;
+  void DetachWorker();
+  // Returns the attached or detached worker of `connection`, or nullptr.
+  [[nodiscard]] Worker* FindWorker(ConnectionId connection);
+  // True if the prepared placement leaves an expert of this machine without its other serving
+  // hosts.
+  [[nodiscard]] bool IsLastPreparedHost(const MachineSet& avoided_hosts) const;
+
+  const ExchangeContext& context_;
+  std::optional<Worker> worker_;
+  // One that the log has detached, for as long as its connection lasts. Its load may still run.
+  std::optional<Worker> detached_worker_;
+  Time pause_time_ = kNever;  // Since when the worker counts as paused.
+  bool has_had_worker_ = false;
+  std::uint64_t snapshot_version_ = 0;
+  std::uint64_t withdrawal_count_ = 0;  // As in WorkerSnapshot.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(dataplane_api DEPENDS hulmesh_protocol)

@@ -1,0 +1,29 @@
+#include "dataplane/api/forwarding_snapshot.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+
+MachineSet JobSnapshot::GetCallRanks(CallIndex index) const {
+  MachineSet call_ranks;
+  for (const RankCalls& calls : *ranks) {
+    if (calls.Contains(index)) call_ranks.Insert(calls.rank);
+  }
+  return call_ranks;
+}
+
+const JobSnapshot* ForwardingSnapshot::FindJob(JobId id) const {
+  const auto found = std::ranges::lower_bound(jobs, id, {}, &JobSnapshot::id);
+  return found != jobs.end() && found->id == id ? &*found : nullptr;
+}
+
+bool ForwardingSnapshot::IsDecided(const CallId& call) const {
+  const JobSnapshot* job = FindJob(call.job);
+  return job != nullptr ? call.index < job->next_index : call.job < next_job_id;
+}
+
+bool ContainsExpert(const PlacementRows& rows, int layer, ExpertId expert) {
+  return std::ranges::binary_search(rows[rows.size() == 1 ? 0 : layer], expert);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/machine_set.h"
+#include "protocol/cluster_status.h"
+#include "protocol/log_entries.h"
+#include "protocol/outcome.h"
+#include "topology/placement.h"
+
+namespace hulmesh {
+
+// A rank takes part in the calls [begin_index, end_index) of its job.
+struct RankCalls {
+  MachineId rank = 0;
+  CallIndex begin_index = 0;
+  CallIndex end_index = 0;
+
+  [[nodiscard]] bool Contains(CallIndex index) const {
+    return index >= begin_index && index < end_index;
+  }
+};
+
+// A job that has not ended.
+struct JobSnapshot {
+  JobId id = 0;
+  std::uint32_t version = 0;                  // Changes whenever `ranks` do.
+  CallIndex next_index = 0;                   // The first undecided call.
+  std::optional<LogPosition> start_position;  // Set while the job runs.
+  RankCalls local_calls;                      // Empty if this machine is not a rank.
+  ClientId serving_client = 0;                // The client of this rank, if it serves experts.
+  std::shared_ptr<const std::vector<RankCalls>> ranks;
+
+  [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
+};
+
+// The placement that new tokens use.
+struct PlacementSnapshot {
+  PlacementVersion version = 0;
+  std::shared_ptr<const Placement> current;
+  // Of the latest log entry that has prepared, switched or retired a placement.
+  LogPosition change_position = 0;
+  PlacementRows required_experts;  // Of this machine, in any placement that may be in use.
+};
+
+// What the link states say about the workers. It affects only the choice among replicas, and which
+// experts a refusal names.
+struct HostSnapshot {
+  MachineSet avoided_hosts;  // Their workers seem unavailable.
+  MachineSet busy_hosts;     // Avoided, but they may still serve.
+  std::vector<ComputeLoad> compute_loads;
+};
+
+// This machine's worker.
+struct WorkerSnapshot {
+  bool is_recorded = false;          // The log has a worker attached.
+  bool awaits_reconnection = false;  // That worker has not yet connected to this process.
+  LogPosition detach_position = 0;
+  // Increases when a confirmed expert is withdrawn; see ShardStatus::drained_withdrawal_count.
+  std::uint64_t withdrawal_count = 0;
+
+  ConnectionId connection = 0;  // 0 without a worker; the following fields then have no meaning.
+  ClientId client = 0;
+  std::uint64_t model_hash = 0;
+  LogPosition change_position = 0;  // A job that started before it has not accepted this worker.
+  Time attach_time{};
+  bool is_paused = false;
+  bool is_loading = false;
+  bool holds_current_experts = false;
+  std::shared_ptr<const PlacementRows> confirmed_experts;
+
+  bool operator==(const WorkerSnapshot&) const = default;
+};
+
+// Everything that a shard knows about the cluster. It is immutable, so any thread may read it.
+// Parts that rarely change are shared between consecutive snapshots.
+struct ForwardingSnapshot {
+  bool is_serving = false;  // The log has reached the current epoch, which has this machine.
+  LogPosition log_position = 0;
+  MachineSet members;  // Of the latest epoch in the log.
+  MachineSet drained_machines;
+  std::vector<JobSnapshot> jobs;  // Ascending by id.
+  JobId next_job_id = 1;
+  std::shared_ptr<const PlacementSnapshot> placement;
+  std::shared_ptr<const HostSnapshot> hosts;
+  WorkerSnapshot worker;
+  std::uint64_t worker_version = 0;  // Increases with each change of `worker`.
+
+  // Returns nullptr if there is none.
+  [[nodiscard]] const JobSnapshot* FindJob(JobId id) const;
+  // True if the call has an outcome, or belongs to a job that has ended.
+  [[nodiscard]] bool IsDecided(const CallId& call) const;
+};
+
+// Returns whether `rows`, which has one ascending row or one for each layer, contains `expert`.
+[[nodiscard]] bool ContainsExpert(const PlacementRows& rows, int layer, ExpertId expert);
+
+}  // namespace hulmesh

@@ -1,0 +1,82 @@
+#include "dataplane/api/source_batch.h"
+
+#include "base/text.h"
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+// Returns an empty string for a valid `submit`.
+std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
+  if (!submit.rejection.empty()) return TruncateText(submit.rejection, kMaxTextBytes);
+  const std::size_t slot_count = std::size_t{submit.token_count} * config.top_k;
+  if (submit.layer >= config.layer_count) {
+    return fmt::format("rank={}: layer={} is outside [0, {})", rank, submit.layer,
+                       config.layer_count);
+  }
+  if (submit.dtype > DispatchDtype::kFp8) {
+    return fmt::format("rank={}: dtype={} is unknown", rank, static_cast<int>(submit.dtype));
+  }
+  if (submit.token_count > kMaxBatchTokenCount) {
+    return fmt::format("rank={}: token_count={} exceeds the limit of {}", rank, submit.token_count,
+                       kMaxBatchTokenCount);
+  }
+  if (submit.expert_ids.size() != slot_count || submit.weights.size() != slot_count) {
+    return fmt::format("rank={}: expected {} expert ids and weights, found {} and {}", rank,
+                       slot_count, submit.expert_ids.size(), submit.weights.size());
+  }
+  if (submit.is_two_call && config.expert_mode != ExpertMode::kClient) {
+    return fmt::format("rank={}: dispatch and combine need --expert-mode client", rank);
+  }
+  for (std::size_t index = 0; index < slot_count; ++index) {
+    const ExpertId expert = submit.expert_ids[index];
+    if (expert >= kNoExpert && expert < config.expert_count) continue;
+    return fmt::format("rank={} token={}: expert id={} is outside [-1, {})", rank,
+                       index / config.top_k, expert, config.expert_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId rank,
+                                      const Submit& submit) {
+  std::string error = FindSubmitError(config, rank, submit);
+  if (error.empty()) return std::nullopt;
+  return Failure{FailureCode::kRejected, std::move(error)};
+}
+
+SourceBatch::SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, Submit submit)
+    : submit_(std::move(submit)),
+      top_k_(config.top_k),
+      row_bytes_(GetDispatchRowBytes(submit_.dtype, config.hidden_size)),
+      result_bytes_(config.GetResultRowBytes()),
+      memory_(memory) {}
+
+std::optional<Failure> SourceBatch::AllocateRows() {
+  // The results wait in memory until they are committed.
+  std::optional<Failure> failure = memory_.AdmitBytes(
+      submit_.token_count * (row_bytes_ + result_bytes_), "its batch and the results");
+  if (!failure)
+    rows_ = std::make_unique_for_overwrite<std::uint8_t[]>(submit_.token_count * row_bytes_);
+  return failure;
+}
+
+// A client that does not read makes the node hold each result twice.
+std::optional<Failure> SourceBatch::UseResultMemory() const {
+  return memory_.UseBytes(result_bytes_, "its next results");
+}
+
+std::optional<Failure> SourceBatch::AppendRows(ByteView rows) {
+  if (std::optional<Failure> failure = memory_.UseBytes(rows.size(), "the next rows of its batch"))
+    return failure;
+  const std::size_t row_count = row_count_ + rows.size() / row_bytes_;
+  Require<CorruptData>(rows.size() % row_bytes_ == 0 && row_count <= submit_.token_count,
+                       "{} bytes of rows do not fit token_count={} with {} bytes a row",
+                       row_count_ * row_bytes_ + rows.size(), submit_.token_count, row_bytes_);
+  CopyBytes(rows, rows_.get() + row_count_ * row_bytes_);
+  row_count_ = row_count;
+  return std::nullopt;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "dataplane/api/memory_admission.h"
+#include "protocol/client_messages.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// Returns the reason for which the call must fail if `submit` is rejected or invalid.
+[[nodiscard]] std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId rank,
+                                                    const Submit& submit);
+
+// The node's private copy of one rank's input in one call. The control plane fills it; once it has
+// all rows, any thread may call the const methods.
+class SourceBatch {
+ public:
+  // Takes the tokens of a valid `submit`. `memory` must outlive the batch.
+  SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, Submit submit);
+
+  // Admits the rows and their results. It must succeed before AppendRows. These three fail if the
+  // node lacks the memory.
+  [[nodiscard]] std::optional<Failure> AllocateRows();
+  // Throws CorruptData if `rows` are not whole rows within the token count.
+  [[nodiscard]] std::optional<Failure> AppendRows(ByteView rows);
+  // Precedes the allocation of one result.
+  [[nodiscard]] std::optional<Failure> UseResultMemory() const;
+
+  [[nodiscard]] std::uint32_t GetTokenCount() const { return submit_.token_count; }
+  [[nodiscard]] bool HasAllRows() const { return row_count_ == submit_.token_count; }
+
+  [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::size_t token_index) const {
+    return std::span(submit_.expert_ids).subspan(token_index * top_k_, top_k_);
+  }
+  [[nodiscard]] std::span<const float> GetWeights(std::size_t token_index) const {
+    return std::span(submit_.weights).subspan(token_index * top_k_, top_k_);
+  }
+  [[nodiscard]] ByteView GetRow(std::size_t token_index) const {
+    return {rows_.get() + token_index * row_bytes_, row_bytes_};
+  }
+
+ private:
+  const Submit submit_;
+  const std::size_t top_k_;
+  const std::size_t row_bytes_;
+  const std::size_t result_bytes_;
+  mutable MemoryReservation memory_;  // For the rest of the rows and of their results.
+  std::unique_ptr<std::uint8_t[]> rows_;
+  std::size_t row_count_ = 0;
+};
+
+}  // namespace hulmesh

@@ -1,1 +1,0 @@
-hulmesh_add_module(exchange DEPENDS hulmesh_codec hulmesh_numeric hulmesh_registry hulmesh_routing hulmesh_transport)

@@ -1,0 +1,1 @@
+hulmesh_add_module(expert DEPENDS hulmesh_relay)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "dataplane/relay/relay.h"
+
+namespace hulmesh {
+
+// A request for some slots of one token that outlives the epochs. Its one reply answers each
+// attempt of the token. No term counts twice, since a source takes the sum of only one attempt.
+class RetainedRequest {
+ public:
+  RetainedRequest(SlotMask slots, std::size_t term_bytes)
+      : slots_(slots), term_bytes_(term_bytes) {}
+
+  [[nodiscard]] SlotMask GetSlots() const { return slots_; }
+  [[nodiscard]] bool IsAnswered() const { return is_answered_; }
+  [[nodiscard]] bool IsAwaitedBy(const Relay& relay) const;
+
+  // Returns the slots of `work` that this request has, and answers them now or at its reply.
+  SlotMask AddAttempt(const ExpertWork& work);
+  // Takes the fields of an ExpertReply. Does nothing if the request is answered.
+  void SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing = false);
+  // All relays are about to be destroyed.
+  void ClearAttempts() { attempts_.clear(); }
+
+ private:
+  // A relay's entry that waits for some of the slots. A route can reach a machine on several
+  // branches, and each sending of a token has its own route.
+  struct Attempt {
+    Relay* relay = nullptr;
+    std::uint32_t handle = 0;
+    SlotMask slots = 0;
+  };
+
+  void ForwardReply();
+
+  SlotMask slots_;
+  std::uint32_t term_bytes_;
+  std::vector<Attempt> attempts_;  // Any of them may be the source's latest.
+  bool is_answered_ = false;
+  bool is_model_changing_ = false;
+  SlotMask failed_slots_ = 0;
+  Bytes terms_;
+};
+
+// Returns `work` with only `slots`. The result is valid while `buffer` is unchanged.
+[[nodiscard]] ExpertWork SelectSlots(ExpertWork work, SlotMask slots,
+                                     std::vector<SlotAssignment>& buffer);
+
+}  // namespace hulmesh

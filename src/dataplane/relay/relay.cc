@@ -1,0 +1,346 @@
+#include "dataplane/relay/relay.h"
+
+#include "codec/row_codec.h"
+#include "dataplane/relay/return_handle.h"
+#include "dataplane/relay/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint16_t kDispatchLead = RecordHeader::kProgressCount / 8;
+// Few distinct priorities keep the records of a frame contiguous in memory.
+constexpr std::uint16_t kProgressPerPriority = RecordHeader::kProgressCount / 4;
+
+// Links send the tokens that are early in their sources' order first, so that the children of a
+// relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
+std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress / kProgressPerPriority; }
+std::uint16_t GetCombinePriority(std::uint8_t progress) {
+  return (progress + kDispatchLead) / kProgressPerPriority;
+}
+
+std::vector<UnavailableSlots> ParseUnavailableSlots(ByteView payload, SlotMask slots,
+                                                    int machine_count) {
+  std::vector<UnavailableSlots> entries;
+  do {
+    const auto entry = ReadHeader<UnavailableSlots>(payload);
+    const SlotMask entry_slots = entry.slots;
+    Require<CorruptData>(entry_slots != 0 && (entry_slots & ~slots) == 0 &&
+                             entry.host < machine_count &&
+                             entry.reason <= UnavailableReason::kPastBarrier,
+                         "unavailable slots={:#x} are malformed", entry_slots);
+    slots &= ~entry_slots;
+    entries.push_back(entry);
+    payload = payload.subspan(sizeof(entry));
+  } while (!payload.empty());
+  return entries;
+}
+
+// The new views are valid until the next call.
+void DecodeTerms(std::span<PartialSumView> sums, int hidden_size) {
+  thread_local std::array<Bytes, kMaxTopK> buffers;
+  auto* buffer = buffers.data();
+  for (PartialSumView& sum : sums) {
+    if (!sum.is_single_term) continue;
+    sum.bytes = DecodeRow(DispatchDtype::kBf16, hidden_size, sum.bytes, *buffer++);
+  }
+}
+
+}  // namespace
+
+Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
+             Transport& transport, StepTraffic& traffic, RelayListener& listener,
+             std::size_t& total_open_token_count)
+    : config_(config),
+      machine_(machine),
+      transport_(transport),
+      stream_(transport.OpenStream(tag)),
+      traffic_(traffic),
+      listener_(listener),
+      total_open_token_count_(total_open_token_count) {
+  stream_.owner = this;
+}
+
+Relay::~Relay() {
+  total_open_token_count_ -= open_token_count_ + transit_token_count_;
+  transport_.CloseStream(stream_);
+}
+
+void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
+                       std::uint8_t progress, ByteView route, ByteView row) {
+  thread_local Bytes buffer;
+  if (config_.compresses_rows) row = EncodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
+  DistributeToken(kLocalPort,
+                  {.header = {RecordType::kDispatch, 0, progress},
+                   .handle = source_handle,
+                   .source = machine_,
+                   .token_index = token_index},
+                  route, MakeHashedBytes(row));
+}
+
+// The entries and the held sums are cold, and a miss costs as much as forwarding two records. So
+// the records that need neither are forwarded while those load.
+void Relay::HandleRecords(Port port, std::span<const ReceivedRecord> records) {
+  for (const ReceivedRecord& record : records) {
+    if (const Entry* entry = FindEntry(record)) __builtin_prefetch(entry);
+  }
+  thread_local std::vector<const ReceivedRecord*> remaining_records;
+  remaining_records.clear();
+  std::size_t dispatch_count = 0;
+  for (const ReceivedRecord& record : records) {
+    if (ForwardTransitRecord(port, record)) continue;
+    remaining_records.push_back(&record);
+    if (const Entry* entry = FindEntry(record)) {
+      entry->held_sums.PrefetchPages();
+    } else {
+      entries_.PrefetchInsertion(dispatch_count++);
+    }
+  }
+  for (std::size_t index = 0; index < remaining_records.size(); ++index) {
+    if (index + 1 < remaining_records.size()) {
+      const ReceivedRecord& next = *remaining_records[index + 1];
+      const Entry* entry = FindEntry(next);
+      if (entry != nullptr && entry->missing_slots == ReadHeader<CombineHeader>(next.head).slots)
+        entry->held_sums.Prefetch();
+    }
+    HandleRecord(port, *remaining_records[index]);
+  }
+}
+
+const Relay::Entry* Relay::FindEntry(const ReceivedRecord& record) const {
+  if (record.GetType() == RecordType::kDispatch) return nullptr;
+  const ReturnHandle handle(ReadHeader<CombineHeader>(record.head).handle);
+  return !handle.HasPort() && handle.GetEntryIndex() < entries_.GetCapacity()
+             ? &entries_[handle.GetEntryIndex()]
+             : nullptr;
+}
+
+bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
+  if (record.GetType() == RecordType::kDispatch) {
+    auto header = ReadHeader<DispatchHeader>(record.head);
+    Require<CorruptData>(!record.payload.bytes.empty(), "dispatch size={} is too small",
+                         record.head.size());
+    const ByteView route = record.head.subspan(sizeof(header));
+    const std::optional<Port> child_port = FindTransitPort(route);
+    const ReturnHandle handle(header.handle);
+    if (!child_port || !handle.CanPushPort()) return false;
+    header.handle = handle.PushPort(port).GetBits();
+    SendDispatch(*child_port, header, route.subspan(kRouteNodeBytes), record.payload);
+    ++transit_token_count_;
+    ++total_open_token_count_;
+    return true;
+  }
+  auto header = ReadHeader<CombineHeader>(record.head);
+  const ReturnHandle handle(header.handle);
+  if (!handle.HasPort()) return false;
+  if (record.GetType() != RecordType::kDelivered) {
+    Require<CorruptData>(transit_token_count_ > 0, "answer with handle={:#x} has no open token",
+                         handle.GetBits());
+    --transit_token_count_;
+    --total_open_token_count_;
+  }
+  header.handle = handle.PopPort().GetBits();
+  SendAnswer(handle.GetPort(), header, record.payload);
+  return true;
+}
+
+void Relay::HandleRecord(Port port, const ReceivedRecord& record) {
+  const RecordType type = record.GetType();
+  const ByteView payload = record.payload.bytes;
+  if (type == RecordType::kDispatch) {
+    DistributeToken(port, ReadHeader<DispatchHeader>(record.head),
+                    record.head.subspan(sizeof(DispatchHeader)), record.payload);
+    return;
+  }
+  const auto header = ReadHeader<CombineHeader>(record.head);
+  const std::uint32_t handle = ReturnHandle(header.handle).GetEntryIndex();
+  if (type == RecordType::kDelivered) {
+    AddDelivery(handle, payload.empty() ? Delivery{header.slots} : ReadHeader<Delivery>(payload));
+  } else if (type == RecordType::kUnavailable) {
+    AddAnswer(handle, header.slots,
+              ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
+  } else {
+    const PartialSumView sum{payload, type == RecordType::kTerm};
+    AddAnswer(handle, header.slots, {}, {&sum, 1});
+  }
+}
+
+void Relay::SendDispatch(Port port, DispatchHeader header, ByteView route, const HashedBytes& row) {
+  const std::size_t size = sizeof(header) + route.size() + row.bytes.size();
+  const std::uint8_t progress = header.header.GetProgress();
+  header.header = {RecordType::kDispatch, size, progress};
+  header.route_size = route.size();
+  traffic_.AddDispatch(size);
+  transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch, GetDispatchPriority(progress),
+                            {ViewAsBytes(header), route}, row);
+}
+
+void Relay::CloseEntry(std::uint32_t handle) {
+  --open_token_count_;
+  --total_open_token_count_;
+  if (entries_[handle].undelivered_count == 0) entries_.Remove(handle);
+}
+
+void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
+                            const HashedBytes& row) {
+  const std::uint32_t handle =
+      entries_.Insert({header.handle, parent_port, header.header.GetProgress()});
+  HULMESH_CHECK(handle <= ReturnHandle::kMaxValue, "relay handle={}", handle);
+  header.handle = ReturnHandle::MakeForEntry(handle).GetBits();
+
+  thread_local std::vector<SlotAssignment> local_slots;
+  local_slots.clear();
+  RouteReader reader(route);
+  int child_count = 0;
+  while (!reader.IsAtEnd()) {
+    for (unsigned ports = reader.ReadNode(local_slots); ports != 0; ports &= ports - 1) {
+      ++child_count;
+      SendDispatch(std::countr_zero(ports), header, reader.ReadSubtree(), row);
+    }
+  }
+  Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
+  for (const SlotAssignment& slot : local_slots) {
+    Require<CorruptData>(
+        slot.slot < config_.top_k && slot.expert >= 0 && slot.expert < config_.expert_count,
+        "route has slot={} expert={}", slot.slot, slot.expert);
+  }
+  thread_local Bytes buffer;
+  const ByteView plain_row =
+      local_slots.empty() ? ByteView()
+                          : DecodeRow(GetTag().dtype, config_.hidden_size, row.bytes, buffer);
+  const bool is_two_call = GetTag().is_two_call != 0;
+  Entry& entry = entries_[handle];
+  entry.slots = reader.GetSlots();
+  entry.missing_slots = entry.slots;
+  entry.undelivered_count = is_two_call ? child_count + 1 : 0;
+  ++open_token_count_;
+  ++total_open_token_count_;
+
+  const Delivery delivery =
+      local_slots.empty() ? Delivery{}
+                          : listener_.RunExperts({this, handle, header.source, header.token_index,
+                                                  local_slots, plain_row});
+  if (is_two_call) AddDelivery(handle, delivery);
+}
+
+Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
+  Require<CorruptData>(handle < entries_.GetCapacity(), "relay handle={} is unknown", handle);
+  return entries_[handle];
+}
+
+void Relay::AddDelivery(std::uint32_t handle, const Delivery& delivery) {
+  Entry& entry = GetEntry(handle);
+  Require<CorruptData>(entry.undelivered_count > 0, "delivery is confirmed twice");
+  Delivery& total = entry.delivery;
+  total.accepted_slots |= delivery.accepted_slots;
+  total.failed_slots |= delivery.failed_slots;
+  total.late_slots |= delivery.late_slots;
+  if (--entry.undelivered_count > 0) return;
+  if (entry.parent_port == kLocalPort) {
+    listener_.HandleTokenDelivered(*this, entry.parent_handle, total);
+  } else {
+    SendToParent(entry, RecordType::kDelivered, total.accepted_slots,
+                 total.failed_slots == 0 ? HashedBytes{} : MakeHashedBytes(ViewAsBytes(total)));
+  }
+  if (entry.missing_slots == 0) entries_.Remove(handle);
+}
+
+void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
+  const std::size_t row_bytes = config_.GetResultRowBytes();
+  std::array<PartialSumView, kMaxTopK> sums;
+  const std::size_t count = terms.size() / row_bytes;
+  HULMESH_CHECK(count >= 1 && count <= static_cast<std::size_t>(std::popcount(slots)),
+                "term count={} slots={:#x}", count, slots);
+  for (std::size_t index = 0; index < count; ++index) {
+    sums[index] = {terms.subspan(index * row_bytes, row_bytes), true};
+  }
+  // A term that is added here is never encoded.
+  const Entry& entry = GetEntry(handle);
+  if (config_.compresses_rows && count == 1 && slots == entry.slots &&
+      entry.parent_port != kLocalPort) {
+    thread_local Bytes buffer;
+    sums[0].bytes = EncodeRow(DispatchDtype::kBf16, config_.hidden_size, terms, buffer);
+  }
+  AddAnswer(handle, slots, {}, {sums.data(), count});
+}
+
+void Relay::AddUnavailableSlots(std::uint32_t handle, SlotMask slots, SlotMask failed_slots,
+                                UnavailableReason reason) {
+  const UnavailableSlots unavailable{failed_slots, machine_, reason};
+  AddAnswer(handle, slots, {&unavailable, 1}, {});
+}
+
+void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
+                      std::span<const UnavailableSlots> unavailable,
+                      std::span<const PartialSumView> sums) {
+  Entry& entry = GetEntry(handle);
+  Require<CorruptData>(slots != 0 && (slots & ~entry.missing_slots) == 0,
+                       "answer has slots={:#x}, but missing_slots={:#x}", slots,
+                       entry.missing_slots);
+  entry.missing_slots &= ~slots;
+  if (!unavailable.empty()) {
+    entry.has_unavailable_slots = true;
+    entry.held_sums.Clear();
+    std::ranges::copy(unavailable, std::back_inserter(unavailable_slots_[handle]));
+  }
+  if (entry.missing_slots != 0) {
+    if (entry.has_unavailable_slots) return;
+    for (const PartialSumView& sum : sums) entry.held_sums.Add(sum);
+    return;
+  }
+
+  if (entry.has_unavailable_slots) {
+    const std::vector<UnavailableSlots> all =
+        std::move(unavailable_slots_.extract(handle).mapped());
+    if (entry.parent_port == kLocalPort) {
+      listener_.HandleTokenComplete(*this, entry.parent_handle, all, {});
+    } else {
+      SendToParent(
+          entry, RecordType::kUnavailable, entry.slots,
+          MakeHashedBytes({ViewAsBytes(all[0]).data(), all.size() * sizeof(UnavailableSlots)}));
+    }
+  } else {
+    thread_local std::vector<PartialSumView> inputs;
+    inputs.assign(sums.begin(), sums.end());
+    entry.held_sums.AppendTo(inputs);
+    if (entry.parent_port == kLocalPort || inputs.size() > 1)
+      DecodeTerms(inputs, config_.hidden_size);
+    if (entry.parent_port == kLocalPort) {
+      listener_.HandleTokenComplete(*this, entry.parent_handle, {}, inputs);
+    } else {
+      SendSum(entry, inputs);
+    }
+    entry.held_sums.Clear();
+  }
+  CloseEntry(handle);
+}
+
+void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
+  PartialSumView sum = sums[0];
+  if (sums.size() > 1) {
+    thread_local Bytes merged;
+    merged.resize(GetMaxPartialSumBytes(config_.hidden_size));
+    sum = {{merged.data(), MergePartialSums(sums, config_.hidden_size, merged.data())}, false};
+  }
+  SendToParent(entry, sum.is_single_term ? RecordType::kTerm : RecordType::kPartialSum, entry.slots,
+               MakeHashedBytes(sum.bytes));
+}
+
+void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots,
+                         const HashedBytes& payload) {
+  SendAnswer(entry.parent_port,
+             {{type, sizeof(CombineHeader) + payload.bytes.size(), entry.progress},
+              entry.parent_handle,
+              slots},
+             payload);
+}
+
+void Relay::SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload) {
+  const RecordType type = header.header.GetType();
+  const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
+  if (has_sum) traffic_.AddCombine(header.slots, header.header.GetSize());
+  transport_.SendStepRecord(stream_, port, ByteCategory::kCombine,
+                            has_sum ? GetCombinePriority(header.header.GetProgress()) : 0,
+                            {ViewAsBytes(header)}, payload);
+}
+
+}  // namespace hulmesh

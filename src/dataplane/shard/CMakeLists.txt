@@ -1,0 +1,1 @@
+hulmesh_add_module(shard DEPENDS hulmesh_source)

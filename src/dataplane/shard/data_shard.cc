@@ -1,0 +1,202 @@
+#include "dataplane/shard/data_shard.h"
+
+namespace hulmesh {
+
+DataShard::DataShard(ShardContext context) : context_(std::move(context)) {
+  context_.transport.SetStepRecordHandler(this);
+}
+
+DataShard::~DataShard() { context_.transport.SetStepRecordHandler(nullptr); }
+
+void DataShard::ApplyCommand(ShardCommand command) {
+  std::visit([this]<typename Command>(Command& content) { Apply(std::move(content)); }, command);
+}
+
+void DataShard::Apply(shard_command::InstallSnapshot command) {
+  const std::shared_ptr<const ForwardingSnapshot> previous =
+      std::exchange(context_.snapshot, std::move(command.snapshot));
+  const ForwardingSnapshot& snapshot = *context_.snapshot;
+  if (previous == nullptr || previous->hosts != snapshot.hosts)
+    context_.balancer.SetLoads(snapshot.hosts->compute_loads);
+  CloseDecidedSteps();
+  expert_host_.HandleSnapshotChanged(previous == nullptr ? snapshot.worker : previous->worker);
+  for (const auto& [number, step] : two_call_steps_.steps) step->HandleSnapshotChanged();
+}
+
+// A job's calls are decided in order.
+void DataShard::CloseDecidedSteps() {
+  for (auto entry = steps_.begin(); entry != steps_.end();) {
+    const CallId call = entry->first;
+    if (context_.snapshot->IsDecided(call)) {
+      active_sources_.erase(call);
+      entry = steps_.erase(entry);
+    } else {
+      entry = steps_.upper_bound({call.job, UINT64_MAX});
+    }
+  }
+}
+
+void DataShard::Apply(shard_command::EndEpoch /*command*/) {
+  expert_host_.EndEpoch();
+  for (const auto& [call, step] : steps_) step->EndEpoch();
+}
+
+void DataShard::Apply(const shard_command::RetainSources& command) {
+  expert_host_.RetainSources(command.sources);
+}
+
+void DataShard::Apply(const shard_command::SetCaller& command) {
+  if (Step* step = FindOrOpenStep(command.source.call)) step->SetCaller(command);
+}
+
+void DataShard::Apply(shard_command::OpenSource command) {
+  const CallId call = command.source.call;
+  if (Step* step = FindOrOpenStep(call))
+    active_sources_[call] = &step->OpenSource(std::move(command));
+}
+
+void DataShard::Apply(shard_command::BeginRound command) {
+  const auto found = active_sources_.find(command.call);
+  if (found == active_sources_.end()) return;
+  StepTag tag = found->second->GetTag();
+  tag.epoch = command.epoch;
+  Relay& relay = FindStep(command.call)->OpenRelay(tag);
+  found->second->BeginRound(relay, std::move(command));
+}
+
+void DataShard::Apply(shard_command::DropSource command) {
+  active_sources_.erase(command.call);
+  if (Step* step = FindStep(command.call)) step->DropSource();
+}
+
+void DataShard::Apply(shard_command::PassBarrier command) {
+  if (Step* step = FindStep(command.call)) step->PassBarrier();
+}
+
+void DataShard::Apply(shard_command::HandleTimeout command) {
+  const Step* step = FindStep(command.call);
+  if (step != nullptr && step->HasOpenWorkerRequests()) expert_host_.HandleTimeout();
+}
+
+void DataShard::Apply(shard_command::InspectCall command) {
+  shard_event::CallInspected event{command.request_id};
+  if (const Step* step = FindStep(command.call); step != nullptr && command.needs_wait) {
+    event.wait = step->DescribeWait();
+  } else if (step != nullptr) {
+    event.telemetry = step->GetTelemetry();
+  }
+  context_.events.emplace_back(std::move(event));
+}
+
+// Tokens move to a newer placement only when their source ends or gets a command.
+bool DataShard::HasUrgentEvents() const {
+  return !context_.events.empty() || !context_.changed_calls.empty() ||
+         expert_host_.GetDrainedWithdrawalCount() != reported_status_.drained_withdrawal_count ||
+         context_.snapshot->worker_version != reported_status_.worker_version ||
+         expert_host_.GetBusyWorker() != reported_status_.busy_worker ||
+         (active_sources_.empty() &&
+          context_.snapshot->placement->version != reported_status_.oldest_placement_version);
+}
+
+void DataShard::TakeEvents(std::vector<ShardEvent>& events) {
+  if (context_.computed_rows.row_count > 0)
+    events.emplace_back(std::exchange(context_.computed_rows, {}));
+  std::ranges::move(context_.events, std::back_inserter(events));
+  context_.events.clear();
+  std::vector<CallId>& calls = context_.changed_calls;
+  std::ranges::sort(calls);
+  calls.erase(std::unique(calls.begin(), calls.end()), calls.end());
+  for (const CallId& call : calls) {
+    const Step* step = FindStep(call);
+    if (const Source* source = step == nullptr ? nullptr : step->FindSource())
+      events.emplace_back(source->DescribeProgress());
+  }
+  calls.clear();
+  if (shard_event::ShardStatus status = MakeStatus(); status != reported_status_) {
+    reported_status_ = status;
+    events.emplace_back(std::move(status));
+  }
+}
+
+shard_event::ShardStatus DataShard::MakeStatus() const {
+  const PlacementVersion current_version = context_.snapshot->placement->version;
+  shard_event::ShardStatus status{
+      .oldest_placement_version = current_version,
+      .worker_version = context_.snapshot->worker_version,
+      .drained_withdrawal_count = expert_host_.GetDrainedWithdrawalCount(),
+      .busy_worker = expert_host_.GetBusyWorker(),
+      .has_step_in_flight = HasStepInFlight()};
+  for (const auto& [call, source] : active_sources_) {
+    const PlacementVersion version = source->GetPlacementVersion().value_or(current_version);
+    if (version >= current_version) continue;
+    status.oldest_placement_version = std::min(status.oldest_placement_version, version);
+    status.retiring_jobs.push_back(call.job);
+  }
+  return status;
+}
+
+void DataShard::HandleExpertReply(ConnectionId connection, const ExpertReply& reply) {
+  if ((reply.request_id & ShardContext::kTwoCallRequestFlag) == 0)
+    return expert_host_.HandleReply(connection, reply);
+  const auto found = two_call_steps_.steps.find(TwoCallHost::GetHostNumber(reply.request_id));
+  if (found != two_call_steps_.steps.end()) found->second->HandleCallerReply(connection, reply);
+}
+
+void DataShard::HandleExpertCallsEnded(ConnectionId connection) {
+  expert_host_.HandleExpertCallsEnded(connection);
+}
+
+void DataShard::Poll() {
+  expert_host_.Poll();
+  for (auto entry = active_sources_.begin(); entry != active_sources_.end();) {
+    entry->second->Poll();
+    entry = entry->second->IsOver() ? active_sources_.erase(entry) : std::next(entry);
+  }
+}
+
+Time DataShard::GetNextDeadline() const {
+  Time deadline = expert_host_.GetNextDeadline();
+  for (const auto& [call, source] : active_sources_)
+    deadline = std::min(deadline, source->GetNextDeadline());
+  return deadline;
+}
+
+bool DataShard::HasStepInFlight() const {
+  return !active_sources_.empty() || context_.open_token_count > 0;
+}
+
+StepProgress DataShard::GetProgress() const {
+  std::optional<StepProgress> first;
+  for (const auto& [call, source] : active_sources_) {
+    const std::optional<StepProgress> progress = source->GetProgress();
+    if (progress && (!first || progress->remaining_time < first->remaining_time)) first = progress;
+  }
+  return first.value_or(StepProgress{});
+}
+
+// The relays of earlier epochs are closed, or were those of another process. A new one would take
+// their answers for its own entries.
+StepStream* DataShard::FindOrOpenStream(const StepTag& tag) {
+  if (tag.epoch != context_.transport.GetEpoch()) return nullptr;
+  Step* step = FindOrOpenStep(tag.GetCall());
+  return step == nullptr ? nullptr : &step->OpenRelay(tag).GetStream();
+}
+
+void DataShard::HandleStepRecords(StepStream& stream, Port port,
+                                  std::span<const ReceivedRecord> records) {
+  Relay::GetOwner(stream).HandleRecords(port, records);
+}
+
+Step* DataShard::FindStep(const CallId& call) const {
+  const auto found = steps_.find(call);
+  return found == steps_.end() ? nullptr : found->second.get();
+}
+
+Step* DataShard::FindOrOpenStep(const CallId& call) {
+  if (context_.snapshot->IsDecided(call)) return nullptr;
+  std::unique_ptr<Step>& step = steps_[call];
+  if (step == nullptr) step = std::make_unique<Step>(context_, expert_host_, two_call_steps_, call);
+  return step.get();
+}
+
+}  // namespace hulmesh

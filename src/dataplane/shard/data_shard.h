@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "dataplane/api/step_progress.h"
+#include "dataplane/shard/step.h"
+
+namespace hulmesh {
+
+// Runs the source, relay and expert host roles of one machine for one shard of the tokens. It knows
+// the cluster only from its commands, and sends ResultRow, ExpertRequest, ExpertBatchEnd and
+// RequestsCancelled to clients. Not thread-safe.
+class DataShard final : private StepRecordHandler {
+ public:
+  // The references in `context` must outlive the shard, which takes the step records of its
+  // transport. The first command must install a snapshot.
+  explicit DataShard(ShardContext context);
+  DataShard(const DataShard&) = delete;
+  DataShard& operator=(const DataShard&) = delete;
+  ~DataShard() override;
+
+  void ApplyCommand(ShardCommand command);
+  // False if only advisory events are due: RowsComputed, and ShardStatus::has_step_in_flight.
+  [[nodiscard]] bool HasUrgentEvents() const;
+  // Appends the events that are due.
+  void TakeEvents(std::vector<ShardEvent>& events);
+
+  // Take the replies of the worker and of two-call clients. Throws CorruptData.
+  void HandleExpertReply(ConnectionId connection, const ExpertReply& reply);
+  void HandleExpertCallsEnded(ConnectionId connection);
+
+  // Call it before the router's Poll.
+  void Poll();
+  // Valid after the router's Poll, which may change the pace of the sources.
+  [[nodiscard]] Time GetNextDeadline() const;
+
+  // True if the shard has tokens in flight, as a source or as a relay.
+  [[nodiscard]] bool HasStepInFlight() const;
+  // Returns the progress of this rank's step that is closest to its end.
+  [[nodiscard]] StepProgress GetProgress() const;
+  [[nodiscard]] std::size_t GetOpenTokenCount() const { return context_.open_token_count; }
+
+ private:
+  [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
+  void HandleStepRecords(StepStream& stream, Port port,
+                         std::span<const ReceivedRecord> records) override;
+
+  void Apply(shard_command::InstallSnapshot command);
+  void Apply(shard_command::EndEpoch command);
+  void Apply(const shard_command::RetainSources& command);
+  void Apply(const shard_command::SetCaller& command);
+  void Apply(shard_command::OpenSource command);
+  void Apply(shard_command::BeginRound command);
+  void Apply(shard_command::DropSource command);
+  void Apply(shard_command::PassBarrier command);
+  void Apply(shard_command::HandleTimeout command);
+  void Apply(shard_command::InspectCall command);
+
+  [[nodiscard]] Step* FindStep(const CallId& call) const;
+  // Returns nullptr if the call is decided.
+  [[nodiscard]] Step* FindOrOpenStep(const CallId& call);
+  void CloseDecidedSteps();
+  [[nodiscard]] shard_event::ShardStatus MakeStatus() const;
+
+  ShardContext context_;
+  ExpertHost expert_host_{context_};
+  TwoCallSteps two_call_steps_;
+  std::map<CallId, std::unique_ptr<Step>> steps_;
+  std::map<CallId, Source*> active_sources_;  // Those that are not over.
+  shard_event::ShardStatus reported_status_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,157 @@
+#include "dataplane/shard/step.h"
+
+#include "dataplane/source/one_call_source.h"
+#include "dataplane/source/two_call_source.h"
+
+namespace hulmesh {
+namespace {
+
+void AddLinkLoads(const Relay& relay, std::array<LinkLoad, kPortCount>& links) {
+  for (int port = 0; port < kPortCount; ++port) {
+    const StepLinkLoad& load = relay.GetStream().loads[port];
+    LinkLoad& link = links[port];
+    link.step_bytes += load.dispatch_bytes + load.combine_bytes;
+    link.peak_queue_bytes =
+        std::clamp<std::size_t>(load.peak_queue_bytes, link.peak_queue_bytes, UINT32_MAX);
+  }
+}
+
+}  // namespace
+
+Step::Step(ShardContext& context, ExpertHost& expert_host, TwoCallSteps& two_call_steps,
+           const CallId& call)
+    : context_(context), expert_host_(expert_host), two_call_steps_(two_call_steps), call_(call) {}
+
+Step::~Step() {
+  CloseRelays();
+  expert_host_.CancelRetainedRequests(call_);
+  if (two_call_host_) two_call_steps_.steps.erase(two_call_host_->GetNumber());
+}
+
+void Step::SetCaller(const shard_command::SetCaller& command) {
+  TwoCallHost& host = OpenTwoCallHost();
+  caller_source_ = command.source;
+  if (command.connection == 0 || ReportHostFailure()) return host.RemoveCaller();
+  host.SetCaller(command.connection);
+}
+
+bool Step::ReportHostFailure() {
+  const std::optional<Failure>& failure = two_call_host_->GetFailure();
+  if (!failure || !caller_source_) return false;
+  context_.events.emplace_back(shard_event::SourceFailed{*caller_source_, *failure});
+  caller_source_.reset();
+  return true;
+}
+
+Source& Step::OpenSource(shard_command::OpenSource command) {
+  if (command.tag.is_two_call != 0) {
+    source_ = std::make_unique<TwoCallSource>(context_, std::move(command));
+  } else {
+    source_ = std::make_unique<OneCallSource>(context_, std::move(command));
+  }
+  if (has_passed_barrier_) source_->HandleBarrier();
+  return *source_;
+}
+
+void Step::DropSource() {
+  source_.reset();
+  caller_source_.reset();
+  has_passed_barrier_ = false;
+  if (two_call_host_) two_call_host_->RemoveCaller();
+}
+
+void Step::PassBarrier() {
+  has_passed_barrier_ = true;
+  if (caller_source_ && two_call_host_->PassBarrier())
+    context_.events.emplace_back(shard_event::BarrierPassed{*caller_source_});
+  if (source_) source_->HandleBarrier();
+}
+
+void Step::HandleSnapshotChanged() {
+  if (source_) source_->HandleSnapshotChanged();
+  two_call_host_->HandleSnapshotChanged();
+}
+
+void Step::HandleCallerReply(ConnectionId connection, const ExpertReply& reply) {
+  two_call_host_->HandleReply(connection, reply);
+}
+
+void Step::EndEpoch() {
+  if (source_) source_->EndEpoch();
+  if (two_call_host_) two_call_host_->EndEpoch();
+  for (const Relay& relay : relays_) AddLinkLoads(relay, earlier_link_loads_);
+  CloseRelays();
+}
+
+CallWait Step::DescribeWait() const {
+  CallWait wait;
+  if (source_) wait.loading_hosts = source_->FindLoadingHosts();
+  wait.has_open_requests =
+      (two_call_host_ && two_call_host_->HasOpenRequests()) || HasOpenWorkerRequests();
+  return wait;
+}
+
+bool Step::HasOpenWorkerRequests() const {
+  return std::ranges::any_of(
+      relays_, [&](const Relay& relay) { return expert_host_.HasOpenRequests(relay); });
+}
+
+StepTelemetry Step::GetTelemetry() const {
+  StepTelemetry telemetry{earlier_link_loads_};
+  for (const Relay& relay : relays_) AddLinkLoads(relay, telemetry.links);
+  for (std::size_t expert = 0; expert < expert_counts_.size(); ++expert) {
+    if (expert_counts_[expert] == 0) continue;
+    telemetry.experts.push_back({static_cast<ExpertId>(expert), expert_counts_[expert]});
+  }
+  return telemetry;
+}
+
+Relay& Step::OpenRelay(const StepTag& tag) {
+  for (Relay& relay : relays_) {
+    if (relay.GetTag() == tag) return relay;
+  }
+  RelayListener& listener = *this;
+  return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport,
+                              context_.router.GetTraffic(), listener, context_.open_token_count);
+}
+
+Delivery Step::RunExperts(const ExpertWork& work) {
+  expert_counts_.resize(context_.config.expert_count);
+  for (const SlotAssignment& slot : work.slots) ++expert_counts_[slot.expert];
+  if (work.relay->GetTag().is_two_call == 0) {
+    expert_host_.RunExperts(work);
+    return {};
+  }
+  const Delivery delivery = OpenTwoCallHost().AddToken(work);
+  ReportHostFailure();
+  return delivery;
+}
+
+void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
+                               std::span<const UnavailableSlots> unavailable,
+                               std::span<const PartialSumView> sums) {
+  if (source_ && source_->IsSendingThrough(relay))
+    source_->HandleTokenComplete(source_handle, unavailable, sums);
+}
+
+void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
+                                const Delivery& delivery) {
+  if (source_ && source_->IsSendingThrough(relay))
+    source_->HandleTokenDelivered(source_handle, delivery);
+}
+
+TwoCallHost& Step::OpenTwoCallHost() {
+  while (two_call_host_ == nullptr) {
+    const std::uint32_t number = two_call_steps_.next_number++ & TwoCallHost::kNumberMask;
+    if (two_call_steps_.steps.emplace(number, this).second)
+      two_call_host_ = std::make_unique<TwoCallHost>(context_, expert_host_, call_, number);
+  }
+  return *two_call_host_;
+}
+
+void Step::CloseRelays() {
+  for (const Relay& relay : relays_) expert_host_.CancelRequests(relay);
+  relays_.clear();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(source DEPENDS hulmesh_expert)

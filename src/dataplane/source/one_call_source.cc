@@ -1,0 +1,191 @@
+#include "dataplane/source/one_call_source.h"
+
+#include "dataplane/relay/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+// Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
+constexpr std::size_t kWindowBytes = 1 << 20;
+// A worker reads an expert's weights once for each window, so small clusters have larger ones.
+constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
+// A step is long if its links need several round trips of a token. Half of its batch is then in
+// flight only if the machines are behind the router's pace, and more would only lengthen the
+// queues. Measurements: journal/data-plane-limits.md.
+constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
+constexpr int kLongStepLatencyCount = 100;
+constexpr std::uint32_t kMinWindowTokenCount = 64;
+// The wait for a worker doubles between these.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
+
+}  // namespace
+
+MachineSet OneCallSource::FindLoadingHosts() const {
+  MachineSet hosts;
+  if (!IsRunning()) return hosts;
+  for (const auto& [token_index, failed] : failed_hosts_) {
+    for (const UnavailableSlots& answer : failed.answers) {
+      if (IsTemporary(answer)) hosts.Insert(answer.host);
+    }
+  }
+  return hosts;
+}
+
+void OneCallSource::HandleTokenComplete(std::uint32_t handle,
+                                        std::span<const UnavailableSlots> unavailable,
+                                        std::span<const PartialSumView> sums) {
+  const Attempt attempt = attempts_.Remove(handle);
+  --attempt_count_;
+  if (unavailable.empty()) {
+    if (!failed_hosts_.empty()) failed_hosts_.erase(attempt.token_index);
+    FinishToken(attempt.token_index, 0, sums, attempt.backup_paths);
+    return;
+  }
+  FailedHosts& failed = failed_hosts_[attempt.token_index];
+  for (const UnavailableSlots& answer : unavailable) {
+    if (answer.reason == UnavailableReason::kOwnerChanged) Fail(answer);
+    failed.answers.push_back(answer);
+  }
+  ++waiting_count_;
+  ScheduleRetry(attempt.token_index, {});
+}
+
+void OneCallSource::EndEpoch() {
+  Source::EndEpoch();
+  attempts_ = {};
+  attempt_count_ = 0;
+  failed_hosts_.clear();
+  waiting_count_ = 0;
+}
+
+void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
+                                   BatchRequest& request) {
+  const ShardContext& context = GetContext();
+  request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
+  pinned_hosts_ = context.balancer.PinSlots(request, context.snapshot->members, GetTag().index);
+  if (!slot_hosts_.empty()) {
+    PinEarlierHosts(token_indexes, request);
+  } else if (context.config.expert_mode == ExpertMode::kClient ||
+             context.config.expert_row_time > Duration{}) {
+    slot_hosts_.assign(std::size_t{GetTokenCount()} * context.config.top_k, kNoMachine);
+  }
+  request.pinned_hosts = pinned_hosts_;
+}
+
+void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes,
+                                    const BatchRequest& request) {
+  const ShardContext& context = GetContext();
+  const std::size_t top_k = context.config.top_k;
+  const ForwardingSnapshot& snapshot = *context.snapshot;
+  const MachineSet usable_hosts =
+      snapshot.members - snapshot.hosts->avoided_hosts - snapshot.drained_machines;
+  for (std::size_t index = 0; index < request.expert_ids.size(); ++index) {
+    const MachineId host = slot_hosts_[token_indexes[index / top_k] * top_k + index % top_k];
+    if (!usable_hosts.Contains(host)) continue;
+    const std::span<const MachineId> hosts =
+        request.placement->GetHosts(request.layer, request.expert_ids[index]);
+    if (hosts.size() < 2 || !std::ranges::binary_search(hosts, host)) continue;
+    pinned_hosts_.resize(request.expert_ids.size(), kNoMachine);
+    pinned_hosts_[index] = host;
+  }
+}
+
+bool OneCallSource::IsWindowOpen() const {
+  const ClusterConfig& config = GetContext().config;
+  const std::size_t count = attempt_count_ + waiting_count_;
+  const std::size_t byte_count = count * config.GetResultRowBytes();
+  if (byte_count >= kWindowBytes &&
+      (config.expert_mode == ExpertMode::kBuiltin ||
+       byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
+    return false;
+  }
+  return count < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
+         GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
+}
+
+void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {
+  if (route.refused_slots != 0) {
+    failed_hosts_.erase(token_index);
+    FinishToken(token_index, route.refused_slots | FindUnservedSlots(token_index), {},
+                route.backup_paths);
+    return;
+  }
+  if (!slot_hosts_.empty()) {
+    const ShardContext& context = GetContext();
+    FindSlotHosts(context.config.topology, context.machine, route.nodes,
+                  &slot_hosts_[std::size_t{token_index} * context.config.top_k]);
+  }
+  ++attempt_count_;
+  SendToken(attempts_.Insert({token_index, std::move(route.backup_paths)}), token_index,
+            route.nodes);
+}
+
+void OneCallSource::RetryToken(std::uint32_t token_index) {
+  ShardContext& context = GetContext();
+  FailedHosts& failed = failed_hosts_.at(token_index);
+  const bool has_waited = std::exchange(failed.has_waited, false);
+  if (has_waited) {
+    std::erase_if(failed.answers, [](const UnavailableSlots& answer) {
+      return answer.reason == UnavailableReason::kStarting ||
+             answer.reason == UnavailableReason::kNoWorker;
+    });
+  }
+  std::vector<MachineSet> excluded_hosts(context.config.top_k);
+  SlotMask temporary_slots = 0;
+  for (const UnavailableSlots& answer : failed.answers) {
+    if (IsTemporary(answer)) temporary_slots |= answer.slots;
+    for (SlotMask slots = answer.slots; slots != 0; slots &= slots - 1) {
+      excluded_hosts[std::countr_zero(slots)].Insert(answer.host);
+    }
+  }
+  BatchRequest request = MakeRetryRequest(token_index);
+  request.excluded_hosts = excluded_hosts;
+  request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
+  TokenRoute route;
+  context.router.RouteToken(request, route);
+
+  const SlotMask final_slots = route.refused_slots & ~temporary_slots;
+  if (route.refused_slots != 0 && final_slots == 0) {
+    failed.has_waited = true;
+    failed.retry_delay = std::clamp(2 * failed.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    ScheduleRetry(token_index, failed.retry_delay);
+    return;
+  }
+  for (const UnavailableSlots& answer : failed.answers) {
+    if (answer.reason != UnavailableReason::kOtherModel || (answer.slots & final_slots) == 0)
+      continue;
+    Fail(answer);
+    return;
+  }
+  --waiting_count_;
+  route.refused_slots = final_slots;
+  HandleRoutedToken(token_index, route);
+}
+
+bool OneCallSource::IsTemporary(const UnavailableSlots& answer) const {
+  return answer.reason == UnavailableReason::kStarting ||
+         (answer.reason == UnavailableReason::kNoWorker && GetContext().now < GetWorkerDeadline());
+}
+
+SlotMask OneCallSource::FindUnservedSlots(std::uint32_t token_index) const {
+  const ShardContext& context = GetContext();
+  if (context.now < GetWorkerDeadline()) return 0;
+  const Placement& placement = *context.snapshot->placement->current;
+  const HostSnapshot& hosts = *context.snapshot->hosts;
+  const std::span<const ExpertId> expert_ids = GetExpertIds(token_index);
+  const auto is_unavailable = [&](MachineId host) {
+    return (hosts.avoided_hosts.Contains(host) && !hosts.busy_hosts.Contains(host)) ||
+           !context.snapshot->members.Contains(host);
+  };
+  SlotMask slots = 0;
+  for (std::size_t slot = 0; slot < expert_ids.size(); ++slot) {
+    if (expert_ids[slot] != kNoExpert &&
+        std::ranges::all_of(placement.GetHosts(GetTag().layer, expert_ids[slot]), is_unavailable)) {
+      slots |= 1U << slot;
+    }
+  }
+  return slots;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,168 @@
+#include "dataplane/source/source.h"
+
+#include "dataplane/expert/expert_batcher.h"
+#include "dataplane/relay/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+// Bounds the time for which one source delays the node's other work.
+constexpr int kSentTokensPerPoll = 32;
+constexpr std::size_t kClientBatchBytes = 32 << 10;
+
+}  // namespace
+
+Source::Source(ShardContext& context, shard_command::OpenSource command)
+    : context_(context),
+      id_(command.source),
+      tag_(command.tag),
+      connection_(command.connection),
+      worker_deadline_(command.worker_deadline),
+      batch_(std::move(command.batch)),
+      is_unfinished_(batch_->GetTokenCount()),
+      unfinished_count_(command.token_indexes.size()) {
+  for (const std::uint32_t token_index : command.token_indexes) is_unfinished_[token_index] = true;
+}
+
+shard_event::SourceProgress Source::DescribeProgress() const {
+  return {.source = id_,
+          .are_tokens_finished = IsOver() && !has_failed_,
+          .epoch = round_ ? round_->relay->GetTag().epoch : 0};
+}
+
+void Source::Fail(decltype(shard_event::SourceFailed::cause) cause) {
+  if (std::exchange(has_failed_, true)) return;
+  context_.events.emplace_back(shard_event::SourceFailed{id_, std::move(cause)});
+}
+
+void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
+  if (HasEnded()) return;
+  const PlacementSnapshot& placement = *context_.snapshot->placement;
+  round_ = std::make_unique<Round>(Round{&relay, context_.now, placement.version});
+  if (!first_placement_version_) first_placement_version_ = placement.version;
+  Round& round = *round_;
+  round.token_indexes.reserve(unfinished_count_);
+  round.expert_ids.reserve(std::size_t{unfinished_count_} * context_.config.top_k);
+  for (std::uint32_t token_index = 0; token_index < is_unfinished_.size(); ++token_index) {
+    if (!is_unfinished_[token_index]) continue;
+    round.token_indexes.push_back(token_index);
+    std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
+  }
+  if (context_.config.expert_mode == ExpertMode::kClient && tag_.is_two_call == 0) {
+    round.announced_counts = CountAnnouncedSlots(
+        *placement.current, context_.config.GetMachineCount(), tag_.layer, round.expert_ids);
+  }
+  round.backup_holders = std::move(command.backup_holders);
+  BatchRequest request{.layer = tag_.layer,
+                       .placement = placement.current,
+                       .expert_ids = round.expert_ids,
+                       .backup_holders = round.backup_holders};
+  if (const JobSnapshot* job = context_.snapshot->FindJob(tag_.job))
+    request.source_count = static_cast<int>(job->ranks->size());
+  ConstrainRound(round.token_indexes, request);
+  round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
+                                            context_.now);
+}
+
+void Source::Poll() {
+  if (IsRunning()) SendDueTokens();
+  if (!HasEnded()) return;
+  if (!has_failed_) FlushClientOutput();
+  client_output_ = Bytes();
+  round_.reset();
+  batch_.reset();
+  MarkChanged();
+}
+
+void Source::SendDueTokens() {
+  Round& round = *round_;
+  thread_local TokenRoute route;
+  for (int count = 0; count < kSentTokensPerPoll && IsRunning(); ++count) {
+    if (!round.retries.empty() && context_.now >= round.retries.begin()->first) {
+      RetryToken(round.retries.extract(round.retries.begin()).mapped());
+    } else if (IsWindowOpen() && context_.now >= round.router->GetNextSendTime()) {
+      round.router->RouteNextToken(context_.now, route);
+      ++round.routed_count;
+      HandleRoutedToken(round.token_indexes[route.token_index], route);
+    } else {
+      return;
+    }
+  }
+}
+
+Time Source::GetNextDeadline() const {
+  if (HasEnded()) return context_.now;
+  if (!IsRunning()) return kNever;
+  return std::min(round_->retries.empty() ? kNever : round_->retries.begin()->first,
+                  IsWindowOpen() ? round_->router->GetNextSendTime() : kNever);
+}
+
+std::optional<PlacementVersion> Source::GetPlacementVersion() const {
+  // The tokens of a two-call step keep their hosts in later rounds.
+  if (tag_.is_two_call != 0 && batch_ != nullptr) return first_placement_version_;
+  if (!IsRunning()) return std::nullopt;
+  return round_->placement_version;
+}
+
+std::optional<StepProgress> Source::GetProgress() const {
+  // The duration of a two-call step depends on its callers.
+  if (!IsRunning() || tag_.is_two_call != 0) return std::nullopt;
+  const Duration elapsed_time = context_.now - round_->start_time;
+  const Duration expected_duration = GetExpectedDuration();
+  const std::int64_t finished_count = std::ssize(round_->token_indexes) - unfinished_count_;
+  return StepProgress{
+      .elapsed_time = elapsed_time,
+      .remaining_time = std::max<Duration>(expected_duration - elapsed_time,
+                                           elapsed_time / (finished_count + 1) * unfinished_count_),
+      .minimum_duration = expected_duration};
+}
+
+bool Source::AreTokensRouted() const {
+  return round_->routed_count == round_->token_indexes.size();
+}
+
+BatchRequest Source::MakeRetryRequest(std::uint32_t token_index) const {
+  return {.layer = tag_.layer,
+          .placement = context_.snapshot->placement->current,
+          .expert_ids = GetExpertIds(token_index),
+          .backup_holders = round_->backup_holders};
+}
+
+void Source::ScheduleRetry(std::uint32_t token_index, Duration delay) {
+  round_->retries.emplace(context_.now + delay, token_index);
+}
+
+void Source::SendToken(std::uint32_t handle, std::uint32_t token_index,
+                       std::span<const RouteNode> nodes) {
+  thread_local Bytes route;
+  EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route,
+              round_->announced_counts);
+  const std::uint8_t progress =
+      (round_->routed_count - 1) * RecordHeader::kProgressCount / round_->token_indexes.size();
+  round_->relay->StartToken(handle, token_index, progress, route, batch_->GetRow(token_index));
+}
+
+void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
+                         std::span<const PartialSumView> sums, const BackupPaths& backup_paths) {
+  HULMESH_CHECK(is_unfinished_[token_index], "token={} is finished twice", token_index);
+  thread_local Bytes row;
+  row.resize(context_.config.GetResultRowBytes());
+  TokenResult result{token_index, refused_slots};
+  if (refused_slots == 0) {
+    RoundPartialSums(sums, context_.config.hidden_size, row.data());
+    result.row = row;
+  }
+  if (std::optional<Failure> failure = batch_->UseResultMemory()) return Fail(std::move(*failure));
+  is_unfinished_[token_index] = false;
+  --unfinished_count_;
+  context_.environment.StoreResult(id_, result, backup_paths);
+  AppendClientMessage(ResultRow{tag_.index, result}, client_output_);
+  if (client_output_.size() >= kClientBatchBytes) FlushClientOutput();
+}
+
+void Source::FlushClientOutput() {
+  if (!client_output_.empty()) context_.environment.SendToClient(connection_, client_output_);
+  client_output_.clear();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "dataplane/api/step_progress.h"
+#include "dataplane/relay/relay.h"
+#include "dataplane/relay/shard_context.h"
+
+namespace hulmesh {
+
+// One shard's tokens of this rank in one call. It sends them at the router's pace, and stores and
+// returns their results. A finished token stands; each epoch starts a new round with the others.
+// The derived types decide what happens while a token is in flight.
+class Source {
+ public:
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  virtual ~Source() = default;
+
+  [[nodiscard]] virtual shard_event::SourceProgress DescribeProgress() const;
+  // Returns the workers that the tokens wait for to connect or to load.
+  [[nodiscard]] virtual MachineSet FindLoadingHosts() const = 0;
+  virtual void HandleBarrier() {}
+  virtual void HandleSnapshotChanged() {}
+  // Reports the first failure. The source stops in the next Poll.
+  void Fail(decltype(shard_event::SourceFailed::cause) cause);
+
+  // True if the source takes the answers for the tokens that were started on `relay`.
+  [[nodiscard]] bool IsSendingThrough(const Relay& relay) const {
+    return IsRunning() && round_->relay == &relay;
+  }
+  // These have the contracts of the RelayListener methods, for such a relay.
+  virtual void HandleTokenComplete(std::uint32_t handle,
+                                   std::span<const UnavailableSlots> unavailable,
+                                   std::span<const PartialSumView> sums) = 0;
+  virtual void HandleTokenDelivered(std::uint32_t /*handle*/, const Delivery& /*delivery*/) {}
+
+  [[nodiscard]] const StepTag& GetTag() const { return tag_; }
+  // Requires that the source is not over. `relay` must last until EndEpoch.
+  void BeginRound(Relay& relay, shard_command::BeginRound command);
+  virtual void EndEpoch() { round_.reset(); }
+
+  // True once it has finished or failed, and has freed its input.
+  [[nodiscard]] bool IsOver() const { return batch_ == nullptr; }
+  // Does a bounded amount of work.
+  void Poll();
+  [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] std::optional<PlacementVersion> GetPlacementVersion() const;
+  [[nodiscard]] std::optional<StepProgress> GetProgress() const;
+
+ protected:
+  Source(ShardContext& context, shard_command::OpenSource command);
+
+  // Adds the constraints of the mode to the request for a round's `token_indexes`. Its spans must
+  // stay valid until EndEpoch.
+  virtual void ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
+                              BatchRequest& /*request*/) {}
+  [[nodiscard]] virtual bool IsWindowOpen() const { return true; }
+  // Must lead to SendToken or FinishToken. It may take the backup paths of `route`.
+  virtual void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) = 0;
+  // Sends a token again, at the time that ScheduleRetry has set.
+  virtual void RetryToken(std::uint32_t token_index) = 0;
+
+  [[nodiscard]] ShardContext& GetContext() const { return context_; }
+  // True while the answers for tokens in flight matter. The following methods require it.
+  [[nodiscard]] bool IsRunning() const { return round_ != nullptr && !has_failed_; }
+  [[nodiscard]] std::uint32_t GetTokenCount() const { return batch_->GetTokenCount(); }
+  [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::uint32_t token_index) const {
+    return batch_->GetExpertIds(token_index);
+  }
+  [[nodiscard]] Duration GetExpectedDuration() const {
+    return round_->router->GetExpectedDuration();
+  }
+  [[nodiscard]] Time GetWorkerDeadline() const { return worker_deadline_; }
+  // True if the router has returned each token of this round.
+  [[nodiscard]] bool AreTokensRouted() const;
+  // Returns the request for a retry, on the current placement.
+  [[nodiscard]] BatchRequest MakeRetryRequest(std::uint32_t token_index) const;
+  void ScheduleRetry(std::uint32_t token_index, Duration delay);
+  // The relay may call HandleTokenComplete or HandleTokenDelivered before this returns.
+  void SendToken(std::uint32_t handle, std::uint32_t token_index, std::span<const RouteNode> nodes);
+  void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
+                   std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
+  void MarkChanged() { context_.changed_calls.push_back(tag_.GetCall()); }
+
+ private:
+  // The sending of the unfinished tokens in one epoch.
+  struct Round {
+    Relay* relay = nullptr;
+    Time start_time{};
+    PlacementVersion placement_version = 0;
+    std::vector<std::uint32_t> token_indexes;  // Maps the router's indexes to the client's.
+    std::vector<ExpertId> expert_ids;
+    std::vector<MachineId> backup_holders;
+    std::vector<std::uint16_t> announced_counts;  // As in EncodeRoute.
+    std::unique_ptr<BatchRouter> router;
+    std::size_t routed_count = 0;
+    std::multimap<Time, std::uint32_t> retries;
+  };
+
+  [[nodiscard]] bool HasEnded() const { return has_failed_ || unfinished_count_ == 0; }
+  void SendDueTokens();
+  void FlushClientOutput();
+
+  ShardContext& context_;
+  const SourceId id_;
+  const StepTag tag_;
+  const ConnectionId connection_;
+  const Time worker_deadline_;
+  std::shared_ptr<const SourceBatch> batch_;
+  std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
+  std::uint32_t unfinished_count_;
+  bool has_failed_ = false;
+  std::unique_ptr<Round> round_;
+  std::optional<PlacementVersion> first_placement_version_;  // Of the first round.
+  Bytes client_output_;
+};
+
+}  // namespace hulmesh
