@@ -84,6 +84,7 @@ on the memory disk's model of that behavior, not on a failing device.
 The maintenance guide of etcd 3.4 gives three steps after the alarm `NOSPACE`: compact, defragment each member (this is not
 replicated), and clear the alarm. The node that gets the error runs them on a thread. A partial attempt is harmless, since a member
 that is still too large raises the alarm again. The test reaches a real quota of 4 MB; one of 2 GiB was not tried.
+That defragmentation later proved unsafe, and [the quota was removed](etcd-corruption.md#defragmentation).
 
 ## CPU cost
 

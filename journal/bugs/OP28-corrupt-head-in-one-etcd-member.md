@@ -16,11 +16,13 @@ etcd's database has no checksums, and each member evaluates a comparison on its 
 
 `EtcdClient` appends a hash of the key and content, and a constant, to each value. Each transaction also reads the head, which stays corrupt on a member that has diverged. An answer with a corrupt value counts as none, and the client avoids that member for 60 s. The status calls the member unhealthy, and says what to delete. Values of earlier releases have no checksum and stay readable. etcd's own initial check was not used, since it also stops a healthy member that starts beside a corrupt one.
 
+That left a flipped bit in a key, which makes it absent or gives it its previous value, and in a value of an earlier release. So a read now needs the same answer from two members, and a starting member
+compares its hash with another's. The status names the member that differs, and the command that repairs it. See [the design](../etcd-corruption.md).
+
 ## Cost
 
-16 bytes a value, and one more read in each transaction. A flipped bit in a key, or in a value of an earlier release, is still not detected.
+16 bytes a value, one more read in each transaction, and three requests for each read. While a member with a corrupt key and one other are the only two, no root can take over.
 
 ## Test
 
-`test_steps_survive_a_leader_with_a_corrupt_head` in `tests/etcd/test_etcd_corruption.py`, and `ValueChecksumTest`.
-The expected failure `test_steps_survive_a_leader_with_a_corrupt_key` in `tests/etcd/test_etcd_corruption.py` shows what remains.
+`tests/etcd/test_etcd_corruption.py`, `ReadQuorumTest`, `ReadQuorumRandomTest` and `ValueChecksumTest`.

@@ -19,6 +19,8 @@ Members start with the largest quota, 8 GiB, so a cluster that has stopped at 2 
 outcomes a second, after a burst of 64 MiB, which is 2.6 GiB for the retention time and leaves room for the revisions. Epochs do not wait for that
 limit. Deleting the oldest outcomes at the quota instead would drop copies that are not yet identified.
 
+The quota was later removed (OP140), and the limit on the rate stays.
+
 ## Cost
 
 At most about 40,000 steps a second in the long run, and about 4,000 failed steps with the longest message.

@@ -1,7 +1,11 @@
-"""One etcd member with a corrupt value costs only a delay."""
+"""One etcd member with a corrupt key or value costs only a delay, and is reported."""
 
 import base64
+import os
+import re
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -9,21 +13,75 @@ import hulmesh
 from python_support import make_batches, wait_until
 
 
+def encode_base64(content):
+    return base64.b64encode(content).decode()
+
+
+def corrupt_database(hosts, original, replacement):
+    """Replaces each occurrence of `original` in member 0's database, and restarts the member."""
+    path = hosts.directory / "a/etcd/0/data/member/snap/db"
+    wait_until(lambda: original in path.read_bytes())
+    time.sleep(0.5)  # The pages precede the record that makes them current.
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    path.write_bytes(path.read_bytes().replace(original, replacement))
+    hosts.run("a", "fault", "restart", "--etcd-member=0")
+
+
+def read_key(hosts, member, key):
+    request = {"key": encode_base64(b"hulmesh/" + key)}
+    return hosts.post_to_etcd(member, "kv/range", request).get("kvs", [])
+
+
+def encode_varint(number):
+    return (
+        bytes([number])
+        if number < 128
+        else bytes([number & 127 | 128]) + encode_varint(number >> 7)
+    )
+
+
+def corrupt_head_key(hosts, is_only_latest):
+    """Gives member 0 no head, or the previous one, while no node runs."""
+    hosts.run("a", "fault", "kill", "--machine=0")
+    (entry,) = read_key(hosts, 0, b"head")
+    # In etcd's message KeyValue, these two fields follow the key.
+    revisions = b"\x10%b\x18%b" % tuple(
+        encode_varint(int(entry[field])) for field in ("create_revision", "mod_revision")
+    )
+    wait_until(
+        lambda: (
+            b"hulmesh/head" + revisions
+            in (hosts.directory / "a/etcd/0/data/member/snap/db").read_bytes()
+        )
+    )
+    suffix = revisions if is_only_latest else b""
+    corrupt_database(hosts, b"hulmesh/head" + suffix, b"hulmesh/heae" + suffix)
+
+
+def list_unhealthy_members(hosts):
+    members = hosts.get_status()["etcd_members"]
+    return [member["member"] for member in members if not member["is_healthy"]]
+
+
+def run_reported_repair(hosts, hulmesh_path):
+    wait_until(lambda: "is corrupt" in str(hosts.get_status()["problems"]))
+    wait_until(lambda: list_unhealthy_members(hosts) == [0])
+    (command,) = re.findall(
+        "`(rm .*?)` in the state directory", str(hosts.get_status()["problems"])
+    )
+    environment = {**os.environ, "PATH": f"{Path(hulmesh_path).parent}:{os.environ['PATH']}"}
+    subprocess.run(command, shell=True, check=True, cwd=hosts.directory / "a", env=environment)
+    wait_until(lambda: list_unhealthy_members(hosts) == [])
+
+
 def flip_bit(hosts, key, offset):
     """Flips a bit of the key's value in member 0's database, while no node runs."""
-    encoded_key = base64.b64encode(b"hulmesh/" + key).decode()
     hosts.run("a", "fault", "kill", "--machine=0")
-    (entry,) = hosts.post_to_etcd(0, "kv/range", {"key": encoded_key})["kvs"]
+    (entry,) = read_key(hosts, 0, key)
     value = base64.b64decode(entry["value"])
     corrupt_value = bytearray(value)
     corrupt_value[offset] ^= 1
-    path = hosts.directory / "a/etcd/0/data/member/snap/db"
-    value, corrupt_value = value[:64], corrupt_value[:64]
-    wait_until(lambda: value in path.read_bytes())
-    time.sleep(0.5)  # The pages precede the record that makes them current.
-    hosts.run("a", "fault", "kill", "--etcd-member=0")
-    path.write_bytes(path.read_bytes().replace(value, corrupt_value))
-    hosts.run("a", "fault", "restart", "--etcd-member=0")
+    corrupt_database(hosts, value[:64], corrupt_value[:64])
 
 
 def make_first_member_lead(hosts):
@@ -76,18 +134,97 @@ def test_old_outcome_comes_from_a_member_with_an_intact_archive(create_hosts, tm
     wait_until(lambda: "is corrupt" in (tmp_path / "a/cluster.log").read_text())
 
 
-@pytest.mark.xfail(strict=False, reason="OP28: a corrupt key looks like an absent one")
-def test_steps_survive_a_leader_with_a_corrupt_key(create_hosts, tmp_path):
+@pytest.mark.parametrize("is_only_latest", [False, True], ids=["absent", "previous_value"])
+@pytest.mark.parametrize("restart_flags", [[], ["--wipe"]], ids=["checkpoint", "empty_disk"])
+def test_steps_survive_a_leader_with_a_corrupt_key(
+    create_hosts, hulmesh_path, is_only_latest, restart_flags
+):
     hosts = create_hosts(a="z=0 etcd")
     hosts.start_all()
     step, batches = hosts.run_step()
-    hosts.run("a", "fault", "kill", "--machine=0")
-    time.sleep(1)  # etcd writes its database every 0.1 s.
-    hosts.run("a", "fault", "kill", "--etcd-member=0")
-    path = tmp_path / "a/etcd/0/data/member/snap/db"
-    path.write_bytes(path.read_bytes().replace(b"hulmesh/head", b"hulmesh/heae"))
-    hosts.run("a", "fault", "restart", "--etcd-member=0")
+    corrupt_head_key(hosts, is_only_latest)
     make_first_member_lead(hosts)
+    hosts.run("a", "fault", "restart", "--machine=0", *restart_flags)
     hosts.run("a", "up", "--timeout=20")
+    if not restart_flags:
+        hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1
+    assert read_key(hosts, 0, b"head") != read_key(hosts, 1, b"head")
+
+    run_reported_repair(hosts, hulmesh_path)
+    assert read_key(hosts, 0, b"head") == read_key(hosts, 1, b"head")
+    hosts.run("a", "fault", "kill", "--etcd-member=1")
+    assert hosts.run_step()[0] == step + 2
+
+
+def test_node_waits_for_third_member_while_two_differ(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    corrupt_head_key(hosts, is_only_latest=False)
+    make_first_member_lead(hosts)
+    hosts.run("a", "fault", "kill", "--etcd-member=2")
+    hosts.run("a", "fault", "restart", "--machine=0")
+    wait_until(lambda: "the other two differ" in (tmp_path / "a/cluster.log").read_text())
+    hosts.run("a", "fault", "restart", "--etcd-member=2")
+    wait_until(lambda: hosts.get_status()["state"] == "serving")
     hosts.assert_stored(step, batches)
     assert hosts.run_step()[0] == step + 1
+
+
+def test_old_outcome_comes_from_members_with_its_key(create_hosts, tmp_path):
+    hosts = create_hosts("--no-fsync", "--link-rate=unlimited", a="z=0 etcd")
+    hosts.start_all()
+    with hulmesh.connect(tmp_path / "a", [0]) as client:
+        batches = make_batches(client, 1)
+        steps = [client.submit(batches) for _ in range(1300)]
+        client.synchronize()
+    corrupt_database(hosts, b"hulmesh/archive/%020d" % 0, b"hulmesh/archivd/%020d" % 0)
+    make_first_member_lead(hosts)
+    assert read_key(hosts, 0, b"archive/%020d" % 0) == []
+    with hulmesh.connect(tmp_path / "a") as client:
+        assert client.get_outcome(steps[0].ticket).step == 0
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("original", [b"unread_key", b"value_without_checksum"])
+def test_hashes_identify_member_with_corrupt_data_that_no_node_reads(
+    create_hosts, hulmesh_path, original, is_compacted
+):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    put = {"key": encode_base64(b"unread_key"), "value": encode_base64(b"value_without_checksum")}
+    revision = hosts.post_to_etcd(0, "kv/put", put)["header"]["revision"]
+    if is_compacted:
+        hosts.post_to_etcd(0, "kv/compaction", {"revision": revision, "physical": True})
+    corrupt_database(hosts, original, original.title())
+    run_reported_repair(hosts, hulmesh_path)
+
+
+def test_intact_members_that_restart_during_steps_are_not_reported(create_hosts, tmp_path):
+    hosts = create_hosts("--no-fsync", "--link-rate=unlimited", a="z=0 etcd")
+    hosts.start_all()
+    with hulmesh.connect(tmp_path / "a", [0]) as client:
+        batches = make_batches(client, 1)
+        for member in range(3):
+            # A member deletes its own mark once its hash equals that of another.
+            header = hosts.post_to_etcd(member, "maintenance/status", {})["header"]
+            key = b"corrupt/" + header["member_id"].encode()
+            hosts.run("a", "fault", "kill", f"--etcd-member={member}")
+            client.exchange(batches)
+            other = (member + 1) % 3
+            header = hosts.post_to_etcd(other, "kv/put", {"key": encode_base64(b"hulmesh/" + key)})[
+                "header"
+            ]
+            hosts.post_to_etcd(other, "kv/compaction", {"revision": header["revision"]})
+            hosts.run("a", "fault", "restart", f"--etcd-member={member}")
+
+            def run_steps_and_check_mark(other=other, key=key):
+                for _ in range(100):
+                    client.exchange(batches)
+                return not read_key(hosts, other, key)
+
+            wait_until(run_steps_and_check_mark)
+    hosts.wait_until_healthy()
+    for path in [tmp_path / "a/cluster.log", *tmp_path.glob("a/etcd/*/etcd.log")]:
+        assert "differ" not in path.read_text()

@@ -31,7 +31,7 @@ struct LogLimits {
   // An outcome is kept for both this many steps and this much serving time.
   std::uint64_t retained_step_count = 1 << 20;
   Duration retention_time = std::chrono::minutes(10);
-  // At this rate, the outcomes of `retention_time` and their revisions fit etcd's quota of 8 GiB.
+  // At this rate, the outcomes of `retention_time` and their revisions take less than 8 GiB.
   std::int64_t outcome_bytes_per_second = 4 << 20;
   // While etcd is short of disk space. At this rate, a member stays within kEtcdPeakBytes.
   std::int64_t reduced_outcome_bytes_per_second = 128 << 10;

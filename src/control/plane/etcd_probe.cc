@@ -1,7 +1,5 @@
 #include "control/plane/etcd_probe.h"
 
-#include "control/commit/log_format.h"
-
 namespace hulmesh {
 namespace {
 
@@ -16,7 +14,7 @@ EtcdProbe::EtcdProbe(StoreSender send_request) : call_(std::move(send_request), 
 
 void EtcdProbe::Refresh(Time now) {
   if (call_.IsBusy() || (answer_time_ && now < *answer_time_ + kMinInterval)) return;
-  call_.Start({.reads = {{.begin = kHeadKey}}}, now);
+  call_.Start({}, now);
 }
 
 void EtcdProbe::HandleResponse(const StoreResponse& response, Time now) {

@@ -239,6 +239,7 @@ void KillEtcdMembersWithoutData(const StateDirectory& state_directory,
     const bool has_answered =
         !ReadEtcdHealth(state_directory, std::array{member}).front().member_id.empty();
     if (has_answered && !HasEtcdData(state_directory, member)) KillProcesses(std::array{pid_path});
+    WaitForExitingProcesses(std::array{pid_path});  // Its watchdog may have acted meanwhile.
   }
 }
 

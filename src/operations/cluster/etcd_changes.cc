@@ -8,6 +8,7 @@
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_health.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/etcd_program.h"
 #include "operations/cluster/host_checks.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"

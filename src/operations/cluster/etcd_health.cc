@@ -14,6 +14,7 @@
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
+#include "operations/etcd/etcd_integrity.h"
 
 namespace hulmesh {
 namespace {
@@ -40,7 +41,9 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
     health.member_id = status.at("header").at("member_id");
     health.is_leader = status.value("leader", "") == health.member_id;
     if (status.contains("errors")) health.error = status.at("errors").at(0);
-    if (health.IsHealthy()) VerifyMemberHead(connection);
+    if (health.IsHealthy()) VerifyMemberData(connection, health.member_id);
+  } catch (const CorruptData& error) {
+    health.error = fmt::format("{}; {}", error.what(), DescribeEtcdRepair(deployment, member));
   } catch (const std::exception& error) {
     health.error = error.what();
   }

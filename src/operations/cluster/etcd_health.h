@@ -14,7 +14,7 @@ struct EtcdMemberHealth {
   bool is_leader = false;
   std::string member_id;  // etcd's own, in decimal. Empty if the member has not answered.
   std::string
-      error;  // Empty if the member answers, knows a leader and has no alarm or corrupt head.
+      error;  // Empty if the member answers, knows a leader and has no alarm or corrupt data.
 
   [[nodiscard]] bool IsHealthy() const { return error.empty(); }
 };

@@ -8,13 +8,14 @@
 #include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <sstream>
 #include <thread>
 
 #include "base/check.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "operations/cluster/etcd_pairing.h"
+#include "operations/cluster/etcd_program.h"
+#include "operations/cluster/etcd_start_checks.h"
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/identity_renewal.h"
 #include "operations/cluster/process.h"
@@ -289,8 +290,8 @@ void WaitUntilDataIsDeleted(const StateDirectory& state_directory, int member) {
   }
 }
 
-// A child of the member renews its certificate, and ends it if its data is deleted. On a host
-// without nodes, it also follows the changes of hosts in their place.
+// A child of the member checks its data, renews its certificate, and ends it if its data is
+// deleted. On a host without nodes, it also follows the changes of hosts in their place.
 void ForkDeploymentWatcher(const StateDirectory& state_directory, int member,
                            const std::vector<std::string>& certified_ips) {
   const Deployment deployment = LoadDeployment(state_directory);
@@ -302,6 +303,7 @@ void ForkDeploymentWatcher(const StateDirectory& state_directory, int member,
   if (deployment.GetLocalMachines(config).empty())
     watcher.emplace(state_directory, config, deployment, kMaxMachineCount + member);
   const std::jthread renewal = StartIdentityRenewal(state_directory, member, certified_ips);
+  const std::jthread checks = StartEtcdMemberChecks(state_directory, member);
   WaitUntilDataIsDeleted(state_directory, member);
   const std::string message = fmt::format(
       "etcd member {} stops, because its log or database was deleted; delete the rest of {} and "
@@ -347,19 +349,19 @@ void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
 // etcd saves a snapshot once `snapshot_entry_count` log entries follow the previous one.
 std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directory, int member,
                                              int snapshot_entry_count) {
-  return {
-      std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
-      "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
-      // Without compaction the database reaches its quota, and then all writes fail.
-      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
-      // The largest supported quota, so that a database that has filled the default one shrinks.
-      "--quota-backend-bytes=8589934592",
-      "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
-      fmt::format("--snapshot-count={}", snapshot_entry_count),
-      // An epoch's transaction compares the log's head and one key for each host.
-      fmt::format("--max-txn-ops={}", kMaxMachineCount + 1), "--max-request-bytes=10485760",
-      "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
-      "--log-level=error"};
+  return {std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
+          "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
+          // The database reuses the pages of compacted revisions.
+          "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+          // No quota: only a defragmentation ends its alarm, and before 3.4.38 one that overlaps a
+          // snapshot from the leader corrupts the member. LogLimits bounds the size.
+          "--quota-backend-bytes=-1",
+          "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
+          fmt::format("--snapshot-count={}", snapshot_entry_count),
+          // An epoch's transaction compares the log's head and one key for each host.
+          fmt::format("--max-txn-ops={}", kMaxMachineCount + 1), "--max-request-bytes=10485760",
+          "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
+          "--log-level=error"};
 }
 
 std::string MakeSocketUrl(const StateDirectory& state_directory, int member) {
@@ -428,16 +430,6 @@ std::vector<std::string> WriteMemberCredentials(const StateDirectory& state_dire
 
 }  // namespace
 
-std::filesystem::path FindEtcdProgram() {
-  const char* const search_path = std::getenv("PATH");
-  std::istringstream directories(search_path != nullptr ? search_path : "/usr/bin");
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    std::filesystem::path path = std::filesystem::path(directory) / "etcd";
-    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
-  }
-  throw Error("etcd is not in $PATH; on Debian, install the package etcd-server");
-}
-
 void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,
                         bool creates_cluster) {
   const std::vector<int> members = deployment.GetLocalEtcdMembers();
@@ -504,6 +496,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   } else {
     std::filesystem::remove(supervised_path);
   }
+  std::ignore = FindEtcdProgram();  // Before a change of the data or of etcd's members.
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});
   std::vector<std::string> certified_ips = WriteMemberCredentials(state_directory, member);

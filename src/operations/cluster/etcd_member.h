@@ -12,9 +12,6 @@ namespace hulmesh {
 // Begins a line of the member's log before which all messages are obsolete.
 inline constexpr std::string_view kEtcdStartPrefix = "hulmesh starts etcd";
 
-// Searches $PATH. Throws Error if etcd is not installed.
-[[nodiscard]] std::filesystem::path FindEtcdProgram();
-
 // Creates the directories of this host's members in a new state directory. A host with all three
 // creates their cluster if `creates_cluster` is true.
 void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "io/memory_usage.h"
-#include "operations/cluster/etcd_member.h"
+#include "operations/cluster/etcd_program.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/deployment/credentials.h"
 #include "runtime/daemon.h"

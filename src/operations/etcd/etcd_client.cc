@@ -8,6 +8,7 @@
 #include "control/commit/log_format.h"
 #include "io/clock.h"
 #include "io/unix_socket.h"
+#include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/grpc_connection.h"
 #include "operations/etcd/tls_stream.h"
@@ -27,7 +28,9 @@ constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kLeaderSearchInterval = 1s;
 constexpr Duration kWarningInterval = 60s;
 constexpr Duration kDistrustTime = 60s;
+constexpr std::string_view kMissingRevisionError = "is a future revision";
 constexpr std::uint64_t kStatusCallId = 0;
+constexpr std::uint64_t kReportRequestId = UINT64_MAX;  // Its response is dropped.
 constexpr int kTimerIndex = kEtcdMemberCount;
 
 // Edge-triggered: a connection reads and writes until it would block, and the timer is never read.
@@ -35,6 +38,37 @@ void WatchDescriptor(const FileDescriptor& epoll, const FileDescriptor& descript
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.fd = index}};
   CheckSystemCall(epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, descriptor.Get(), &event),
                   "watch a descriptor of the etcd client");
+}
+
+// Throws CorruptData.
+void VerifyChecksums(const EtcdTransactionResult& result) {
+  for (KeyValue entry : result.response.values) RemoveChecksum(entry.key, entry.value);
+  for (const auto& [key, value] : result.records) {
+    Require<CorruptData>(
+        VerifyJsonRecord(key, {value.begin(), value.end()}) != RecordIntegrity::kCorrupt,
+        "its value of key={} is corrupt", key);
+  }
+}
+
+// Returns all that two members must agree on as one list, which ends with the records' version.
+std::vector<KeyValue> FlattenResult(EtcdTransactionResult result) {
+  std::vector<KeyValue> entries = std::move(result.response.values);
+  std::ranges::move(result.records, std::back_inserter(entries));
+  entries.push_back({"", Encode(result.record_version)});
+  return entries;
+}
+
+EtcdTransactionResult UnflattenResult(std::span<const KeyValue> entries) {
+  EtcdTransactionResult result{.record_version = Decode<std::int64_t>(entries.back().value)};
+  for (const KeyValue& entry : entries.first(entries.size() - 1)) {
+    (entry.key.starts_with(kDeploymentPrefix) ? result.records : result.response.values)
+        .push_back(entry);
+  }
+  return result;
+}
+
+bool ReadsRecords(const std::optional<RecordCheck>& check, StoreStatus status) {
+  return check && (check->always_reads_records || status == StoreStatus::kConditionFailed);
 }
 
 }  // namespace
@@ -67,23 +101,38 @@ void EtcdClient::SetDeployment(Deployment deployment) {
   }
   deployment_ = std::move(deployment);
   fence_.SetDeployment(deployment_);
+  AdvanceReads();
   UpdateTimer();
 }
 
 void EtcdClient::SendRequest(const StoreRequest& request) {
   if (!request.member_hosts.empty()) fence_.SetMemberHosts(request.member_hosts);
-  StartTransaction({request.request_id, EncodeRequest(request), fence_.GetRecordCheck()});
+  Transaction transaction{request.request_id};
+  if (request.condition || !request.reads.empty()) {
+    transaction.reads = request.reads;
+    transaction.reads.push_back({kHeadKey});
+    transaction.record_check = fence_.GetRecordCheck();
+  }
+  if (request.reads.empty() || request.condition || !request.puts.empty() ||
+      !request.deletions.empty()) {
+    transaction.message = EncodeRequest(request, transaction.record_check);
+    StartTransaction(std::move(transaction));
+  } else {
+    AddRead(std::move(transaction), StoreStatus::kApplied);
+  }
+  AdvanceReads();
   UpdateTimer();
 }
 
-std::string EtcdClient::EncodeRequest(StoreRequest request) const {
+std::string EtcdClient::EncodeRequest(StoreRequest request,
+                                      const std::optional<RecordCheck>& record_check) const {
   if (std::optional<KeyValue>& condition = request.condition;
       condition && !condition->value.empty() && condition->value != head_without_checksum_) {
     condition->value = AppendChecksum(condition->key, std::move(condition->value));
   }
   for (KeyValue& put : request.puts) put.value = AppendChecksum(put.key, std::move(put.value));
   request.reads.push_back({kHeadKey});
-  return EncodeEtcdTransaction(request, fence_.GetRecordCheck());
+  return EncodeEtcdTransaction(request, record_check);
 }
 
 std::vector<StoreResponse> EtcdClient::TakeResponses() {
@@ -102,8 +151,11 @@ std::vector<StoreResponse> EtcdClient::TakeResponses() {
   for (Transaction& transaction : std::exchange(unsent_transactions_, {})) {
     StartTransaction(std::move(transaction));
   }
+  AdvanceReads();
   if (leader_term_ < raft_term_ && !responses_.empty()) SearchForLeader();
+  AdvanceReads();  // The search may have closed a connection.
   std::vector<StoreResponse> responses = std::exchange(responses_, {});
+  std::erase_if(responses, [](const auto& entry) { return entry.request_id == kReportRequestId; });
   UpdateTimer();
   return responses;
 }
@@ -113,7 +165,7 @@ void EtcdClient::StartTransaction(Transaction transaction) {
   if (transaction.start_time - kSlowRequestTime > unanswered_times_[preferred_member_]) {
     RotatePreferredMember();
   }
-  if (members_[preferred_member_].transactions.size() == kMaxOutstandingCount) {
+  if (members_[preferred_member_].transactions.size() >= kMaxOutstandingCount) {
     responses_.push_back({.request_id = transaction.request_id});
   } else {
     StartCall(preferred_member_, std::move(transaction));
@@ -123,10 +175,14 @@ void EtcdClient::StartTransaction(Transaction transaction) {
 void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
   Member& member = members_[index];
   if (!member.IsBusy()) member.progress_time = ReadClock();
-  const std::uint64_t call_id = transaction ? next_call_id_++ : kStatusCallId;
+  const std::uint64_t call_id = transaction ? next_id_++ : kStatusCallId;
+  std::string_view method = kEtcdStatusMethod;
   std::string_view message;
   if (transaction) {
-    unanswered_times_[index] = std::min(unanswered_times_[index], transaction->start_time);
+    method = transaction->revision ? kEtcdTransactionMethod : kEtcdMemberListMethod;
+    if (transaction->revision) {
+      unanswered_times_[index] = std::min(unanswered_times_[index], transaction->start_time);
+    }
     message = (member.transactions[call_id] = std::move(*transaction)).message;
   } else {
     member.has_status_call = true;
@@ -135,10 +191,10 @@ void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
     if (!member.connection) {
       member.connection = std::make_unique<GrpcConnection>(
           Connect(index), deployment_.GetEtcdClientAddress(index).ToString());
+      member.connection_id = next_id_++;
       WatchDescriptor(epoll_, member.connection->GetDescriptor(), index);
     }
-    member.connection->QueueCall(
-        call_id, call_id == kStatusCallId ? kEtcdStatusMethod : kEtcdTransactionMethod, message);
+    member.connection->QueueCall(call_id, method, message);
     member.connection->Flush();
   } catch (const IoError& error) {
     CloseConnection(index, error.what());
@@ -170,50 +226,166 @@ void EtcdClient::Receive(int index) {
 void EtcdClient::HandleResponses(int index) {
   Member& member = members_[index];
   for (const GrpcConnection::Response& response : member.connection->TakeResponses()) {
-    const auto transaction = member.transactions.extract(response.call_id);
-    if (transaction.empty()) member.has_status_call = false;
+    auto entry = member.transactions.extract(response.call_id);
+    if (entry.empty()) member.has_status_call = false;
     try {
       Require<IoError>(response.error.empty(), "{}", response.error);
-      if (transaction.empty()) {
+      if (entry.empty()) {
         HandleMemberStatus(index, response.message);
       } else {
-        HandleTransactionResult(index, transaction.mapped(), response.message);
-        unanswered_times_[index] = kNever;
-        if (leader_term_ == 0) preferred_member_ = index;
+        HandleTransactionResult(index, entry.mapped(), response.message);
       }
     } catch (const Error& error) {
-      if (transaction.empty()) continue;
-      responses_.push_back({.request_id = transaction.mapped().request_id});
-      ReportFailure(index, error.what());
+      if (entry.empty()) continue;
+      HandleFailure(index, entry.mapped(), error.what());
       // The failure of an old request says nothing against a member that has answered since.
-      if (index == preferred_member_ &&
-          transaction.mapped().start_time >= unanswered_times_[index]) {
+      if (index == preferred_member_ && entry.mapped().start_time >= unanswered_times_[index]) {
         RotatePreferredMember();
       }
     }
   }
 }
 
-void EtcdClient::HandleTransactionResult(int index, const Transaction& transaction,
+void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
                                          std::string_view message) {
+  Read* read = transaction.read_id == 0 ? nullptr : &reads_.at(transaction.read_id);
+  has_read_input_ |= read != nullptr;
+  if (read != nullptr && !transaction.revision) {
+    return read->quorum.HandleMemberCount(index, DecodeEtcdMemberCount(message));
+  }
   EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
   raft_term_ = std::max(raft_term_, result.raft_term);
-  std::vector<KeyValue>& values = result.response.values;
+  member_ids_[index] = result.member_id;
   try {
-    for (KeyValue& entry : values) {
-      if (!RemoveChecksum(entry.key, entry.value) && entry.key == kHeadKey) {
-        head_without_checksum_ = entry.value;
-      }
-    }
-    if (transaction.record_check) fence_.HandleResult(*transaction.record_check, result);
-  } catch (const CorruptData&) {
-    if (ReadClock() >= distrust_end_times_[index]) next_warning_time_ = {};
-    distrust_end_times_[index] = ReadClock() + kDistrustTime;
+    VerifyChecksums(result);
+  } catch (const CorruptData& error) {
+    DistrustMember(index, error.what());
+    if (read != nullptr) read->quorum.HandleChecksumError(index);
     throw;
   }
+  unanswered_times_[index] = kNever;
+  if (leader_term_ == 0 && ReadClock() >= distrust_end_times_[index] &&
+      (read == nullptr || read->quorum.CountAnsweringMembers() == 0)) {
+    preferred_member_ = index;
+  }
+  ReadQuorum::Revision revision = transaction.revision.value_or(ReadQuorum::kLatestRevision);
+  if (revision == ReadQuorum::kLatestRevision) revision = result.revision;
+  if (read == nullptr) {
+    const StoreStatus status = result.response.status;
+    if (transaction.reads.empty() ||
+        (status == StoreStatus::kApplied && members_[index].is_verified &&
+         !ReadsRecords(transaction.record_check, status))) {
+      result.response.request_id = transaction.request_id;
+      return QueueResponse(std::move(result.response));
+    }
+    read = &AddRead(std::move(transaction), status);
+    read->writing_member = index;
+  }
+  read->connection_ids[index] = members_[index].connection_id;
+  read->quorum.HandleValues(index, revision, FlattenResult(std::move(result)));
+}
+
+void EtcdClient::HandleFailure(int index, const Transaction& transaction, std::string_view reason) {
+  if (transaction.read_id == 0) {
+    responses_.push_back({.request_id = transaction.request_id});
+    return ReportFailure(index, reason);
+  }
+  Read& read = reads_.at(transaction.read_id);
+  has_read_input_ = true;
+  if (transaction.revision && reason.find(kMissingRevisionError) != std::string_view::npos) {
+    return read.quorum.HandleMissingRevision(index, *transaction.revision);
+  }
+  read.quorum.HandleFailure(index);
+  read.failed_member = index;
+  read.failure = reason;
+}
+
+EtcdClient::Read& EtcdClient::AddRead(Transaction transaction, StoreStatus status) {
+  if (ReadsRecords(transaction.record_check, status))
+    transaction.reads.push_back(MakeRecordRange());
+  has_read_input_ = true;
+  return reads_[next_id_++] = {transaction.request_id, std::move(transaction.reads),
+                               transaction.record_check, status};
+}
+
+// A query that closes its connection fails those of other reads too.
+void EtcdClient::AdvanceReads() {
+  while (std::exchange(has_read_input_, false)) {
+    for (auto& [read_id, read] : reads_) AdvanceRead(read_id, read);
+  }
+  std::erase_if(reads_, [](const auto& entry) { return !entry.second.quorum.IsBusy(); });
+}
+
+void EtcdClient::AdvanceRead(std::uint64_t read_id, Read& read) {
+  ReadQuorum& quorum = read.quorum;
+  for (const auto& [index, revision] : quorum.TakeQueries()) {
+    Transaction query{.message = revision ? EncodeEtcdRead(read.ranges, *revision) : "",
+                      .read_id = read_id,
+                      .revision = revision,
+                      .start_time = ReadClock()};
+    if (members_[index].transactions.size() >= kMaxOutstandingCount) {
+      HandleFailure(index, query, "too many requests are open");
+    } else {
+      StartCall(index, std::move(query));
+    }
+  }
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    if (quorum.IsOutvoted(index)) DistrustMember(index, kEtcdDivergenceReason);
+    if (quorum.HasReturnedResult(index) &&
+        read.connection_ids[index] == members_[index].connection_id) {
+      members_[index].is_verified = ReadClock() >= distrust_end_times_[index];
+    }
+  }
+  const bool has_ended = quorum.GetResult() || !(quorum.IsBusy() || has_read_input_);
+  if (has_ended && !std::exchange(read.has_response, true)) FinishRead(read);
+}
+
+void EtcdClient::FinishRead(const Read& read) {
+  const auto& entries = read.quorum.GetResult();
+  if (!entries) {
+    responses_.push_back({.request_id = read.request_id});
+    return ReportFailure(read.failed_member,
+                         read.quorum.CountAnsweringMembers() > 1
+                             ? "a read needs this member, because the other two differ"
+                             : read.failure);
+  }
+  EtcdTransactionResult result = UnflattenResult(*entries);
+  result.response.request_id = read.request_id;
+  result.response.status = read.status;
+  try {
+    if (read.record_check) fence_.HandleResult(*read.record_check, result);
+  } catch (const CorruptData& error) {
+    result.response.status = StoreStatus::kUnknown;
+    ReportFailure(preferred_member_, error.what());
+  }
+  // The write may have applied on that member alone.
+  if (read.writing_member && read.status == StoreStatus::kApplied &&
+      !read.quorum.HasReturnedResult(*read.writing_member)) {
+    result.response.status = StoreStatus::kUnknown;
+  }
+  QueueResponse(std::move(result.response));
+}
+
+void EtcdClient::QueueResponse(StoreResponse response) {
+  std::vector<KeyValue>& values = response.values;
+  for (KeyValue& entry : values) {
+    if (!RemoveChecksum(entry.key, entry.value) && entry.key == kHeadKey) {
+      head_without_checksum_ = entry.value;
+    }
+  }
   if (!values.empty() && values.back().key == kHeadKey) values.pop_back();
-  result.response.request_id = transaction.request_id;
-  responses_.push_back(std::move(result.response));
+  responses_.push_back(std::move(response));
+}
+
+void EtcdClient::DistrustMember(int index, std::string_view reason) {
+  if (ReadClock() >= distrust_end_times_[index]) {
+    spdlog::warn("etcd member {}: {}; {}", index, reason, DescribeEtcdRepair(deployment_, index));
+    distrust_end_times_[index] = ReadClock() + kDistrustTime;
+    unsent_transactions_.push_back(
+        {kReportRequestId, EncodeRequest(MakeCorruptMemberReport(member_ids_[index]), {})});
+  }
+  members_[index].is_verified = false;
+  if (index == preferred_member_) RotatePreferredMember();
 }
 
 void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
@@ -231,17 +403,16 @@ void EtcdClient::CloseConnection(int index, std::string_view reason) {
   const bool may_have_sent = member.connection && member.connection->IsEstablished();
   if (index == preferred_member_ && unanswered_times_[index] != kNever) RotatePreferredMember();
   for (auto& [call_id, transaction] : member.transactions) {
-    if (!may_have_sent && ++transaction.unreachable_member_count < kEtcdMemberCount) {
+    if (transaction.read_id == 0 && !may_have_sent &&
+        ++transaction.unreachable_member_count < kEtcdMemberCount) {
       unsent_transactions_.push_back(std::move(transaction));
     } else {
-      responses_.push_back({.request_id = transaction.request_id});
-      ReportFailure(index, reason);
+      HandleFailure(index, transaction, reason);
     }
   }
 }
 
 void EtcdClient::ReportFailure(int index, std::string_view reason) {
-  space_reclaimer_.HandleEtcdError(reason, deployment_);
   if (ReadClock() < next_warning_time_) return;
   next_warning_time_ = ReadClock() + kWarningInterval;
   spdlog::warn("etcd at {}: {}", deployment_.GetEtcdClientAddress(index).ToString(), reason);

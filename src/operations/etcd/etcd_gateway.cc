@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "control/commit/log_format.h"
+#include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/value_checksum.h"
 
@@ -75,6 +76,7 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::strin
   const json response =
       Post("/v3/kv/range", {{"key", EncodeKey(prefix)}, {"range_end", EncodeKey(end)}});
   cluster_id_ = response.at("header").at("cluster_id");
+  member_id_ = response.at("header").value("member_id", "");
   std::map<std::string, Entry> entries;
   for (const json& entry : response.value("kvs", json::array())) {
     entries[DecodeBase64(entry.at("key")).substr(kEtcdKeyPrefix.size())] = {
@@ -83,22 +85,52 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::strin
   return entries;
 }
 
+bool EtcdGateway::MarkCorruptRecords(std::map<std::string, Entry>& entries) {
+  bool is_intact = true;
+  for (auto& [key, entry] : entries) {
+    if (VerifyJsonRecord(key, entry.value) != RecordIntegrity::kCorrupt) continue;
+    entry.value.clear();
+    entry.is_corrupt = true;
+    is_intact = false;
+    corruption_warning_ = fmt::format(
+        "etcd at {}: its value of key={} is corrupt; stop the member and delete its etcd/N/data",
+        addresses_[0].ToString(), key);
+  }
+  return is_intact;
+}
+
 std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadRecords(const std::string& prefix) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    std::map<std::string, Entry> entries = ReadKeys(prefix);
-    bool is_intact = true;
-    for (auto& [key, entry] : entries) {
-      if (VerifyJsonRecord(key, entry.value) != RecordIntegrity::kCorrupt) continue;
-      entry.value.clear();
-      entry.is_corrupt = true;
-      is_intact = false;
-      corruption_warning_ = fmt::format(
-          "etcd at {}: its value of key={} is corrupt; stop the member and delete its etcd/N/data",
-          addresses_[0].ToString(), key);
+  struct Answer {
+    TcpAddress address;
+    std::map<std::string, Entry> entries;
+  };
+  std::map<std::string, Answer> intact_answers;  // By member id.
+  std::set<std::string> member_ids;
+  std::map<std::string, Entry> entries;
+  while (true) {
+    entries = ReadKeys(prefix);
+    if (MarkCorruptRecords(entries)) {
+      for (const auto& [member_id, answer] : intact_answers) {
+        if (member_id == member_id_ || answer.entries != entries) continue;
+        // The next read asks these two first, and so waits for no absent member.
+        const auto other = std::ranges::find(addresses_, answer.address);
+        if (other != addresses_.begin()) std::iter_swap(addresses_.begin() + 1, other);
+        return entries;
+      }
+      intact_answers[member_id_] = {addresses_[0], entries};
     }
-    if (is_intact || attempt_count == kEtcdMemberCount) return entries;
+    // A member that answers again is the only one left.
+    if (!member_ids.insert(member_id_).second || member_ids.size() == kEtcdMemberCount) break;
+    // After `hulmesh recover`, the hosts of the others may be down.
+    if (member_ids.size() == 1 &&
+        Post("/v3/cluster/member/list", json::object()).at("members").size() == 1) {
+      break;
+    }
     SelectNextAddress();
   }
+  Require<IoError>(intact_answers.size() <= 1,
+                   "no two etcd members have the same records under prefix={}", prefix);
+  return intact_answers.empty() ? entries : intact_answers.begin()->second.entries;
 }
 
 bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
@@ -120,14 +152,18 @@ bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
   return Post("/v3/kv/txn", request).value("succeeded", false);
 }
 
-void VerifyMemberHead(EtcdConnection& connection) {
-  const json request = {{"key", EncodeKey(kHeadKey)}, {"serializable", true}};
-  for (const json& entry :
-       connection.Post("/v3/kv/range", request.dump()).value("kvs", json::array())) {
+void VerifyMemberData(EtcdConnection& connection, const std::string& member_id) {
+  const auto read_key = [&](const std::string& key) {
+    const json request = {{"key", EncodeKey(key)}, {"serializable", true}};
+    return connection.Post("/v3/kv/range", request.dump()).value("kvs", json::array());
+  };
+  for (const json& entry : read_key(kHeadKey)) {
     const std::string text = DecodeBase64(entry.value("value", ""));
     Bytes value(text.begin(), text.end());
     RemoveChecksum(kHeadKey, value);
   }
+  Require<CorruptData>(read_key(MakeCorruptMemberKey(member_id)).empty(), "{}",
+                       kEtcdDivergenceReason);
 }
 
 std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment) {

@@ -19,6 +19,8 @@ class EtcdGateway {
     std::string value;
     std::string revision = "0";  // Of the key's latest change, in decimal; 0 if it is absent.
     bool is_corrupt = false;     // Then `value` is empty.
+
+    bool operator==(const Entry&) const = default;
   };
   struct Condition {
     std::string key;
@@ -33,8 +35,9 @@ class EtcdGateway {
   nlohmann::json Post(const std::string& path, const nlohmann::json& body);
   // Returns the keys that start with `prefix`, which is not empty.
   [[nodiscard]] std::map<std::string, Entry> ReadKeys(const std::string& prefix);
-  // The same for values of EncodeJsonRecord. If one is corrupt, it asks the next member. If all
-  // that answer have a corrupt one, it returns the last answer, with Entry::is_corrupt set.
+  // The same for values of EncodeJsonRecord. Two members must return the same records, unless only
+  // one with valid checksums answers: a host may know no other member's address. If all have a
+  // corrupt value, it returns the last answer, with Entry::is_corrupt set.
   [[nodiscard]] std::map<std::string, Entry> ReadRecords(const std::string& prefix);
   // Returns a message about the latest corrupt record that was read, or an empty string.
   [[nodiscard]] const std::string& GetCorruptionWarning() const { return corruption_warning_; }
@@ -51,18 +54,21 @@ class EtcdGateway {
 
  private:
   void SelectNextAddress();
+  // Returns whether no value is corrupt.
+  bool MarkCorruptRecords(std::map<std::string, Entry>& entries);
 
   std::vector<TcpAddress> addresses_;  // The first is that of `connection_`.
   std::filesystem::path credentials_directory_;
   std::chrono::milliseconds timeout_;
   std::unique_ptr<EtcdConnection> connection_;
   std::string cluster_id_;
+  std::string member_id_;  // That has answered the latest ReadKeys.
   std::string corruption_warning_;
 };
 
-// Throws CorruptData if the member's own head of the decision log is corrupt. Such a member applies
-// no later write of the log.
-void VerifyMemberHead(EtcdConnection& connection);
+// Throws CorruptData if the member's own head of the decision log is corrupt, so that it applies no
+// later write of the log, or if it is marked with MakeCorruptMemberKey.
+void VerifyMemberData(EtcdConnection& connection, const std::string& member_id);
 
 // Returns the members' client addresses, and then the other members' ports on their hosts, because
 // a host file says which hosts have a member, but after a move not which one.

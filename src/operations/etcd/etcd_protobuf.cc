@@ -32,16 +32,25 @@ enum CompareTarget : std::uint8_t {
 // Of RequestOp and ResponseOp.
 enum OperationField : std::uint8_t { kOperationRange = 1, kOperationPut = 2, kOperationDelete = 3 };
 enum PutField : std::uint8_t { kPutKey = 1, kPutValue = 2 };
-// Of RangeRequest and, without the limit, of DeleteRangeRequest.
-enum RangeField : std::uint8_t { kRangeKey = 1, kRangeEnd = 2, kRangeLimit = 3 };
+// Of RangeRequest and, without the limit and the revision, of DeleteRangeRequest.
+enum RangeField : std::uint8_t {
+  kRangeKey = 1,
+  kRangeEnd = 2,
+  kRangeLimit = 3,
+  kRangeRevision = 4
+};
+enum HashRequestField : std::uint8_t { kHashRevision = 1 };
 enum ResponseField : std::uint8_t {
   kResponseHeader = 1,
   kTxnSucceeded = 2,
   kTxnResponses = 3,
   kRangeEntries = 2,
   kStatusLeader = 4,
+  kHashValue = 2,
+  kHashCompactedRevision = 3,
+  kListMembers = 2,
 };
-enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRaftTerm = 4 };
+enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRevision = 3, kHeaderRaftTerm = 4 };
 enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryVersion = 4, kEntryValue = 5 };
 
 void WriteKey(pbf_writer& message, pbf_tag_type field, const std::string& key) {
@@ -53,12 +62,20 @@ void WriteValue(pbf_writer& message, pbf_tag_type field, const Bytes& value) {
 }
 
 void WriteRange(pbf_writer& transaction, TxnRequestField branch, OperationField kind,
-                const KeyRange& range) {
+                const KeyRange& range, std::uint64_t revision = 0) {
   pbf_writer operation(transaction, branch);
   pbf_writer request(operation, kind);
   WriteKey(request, kRangeKey, range.begin);
   if (!range.end.empty()) WriteKey(request, kRangeEnd, range.end);
   if (kind == kOperationRange && range.limit != 0) request.add_int64(kRangeLimit, range.limit);
+  if (revision != 0) request.add_uint64(kRangeRevision, revision);
+}
+
+// Before 3.4.42, etcd can answer a read-only transaction with stale values after a pause or a
+// change of the leader. A deletion sends it through the Raft log, and is allowed during an alarm
+// NOSPACE.
+void WriteEmptyDeletion(pbf_writer& transaction) {
+  WriteRange(transaction, kTxnSuccess, kOperationDelete, {kAbsentKey});
 }
 
 // The comparison is for equality by default.
@@ -81,8 +98,7 @@ void WriteRecordCheck(pbf_writer& transaction, const RecordCheck& check, bool ha
     compare.add_enum(kCompareTarget, kTargetVersion);
     compare.add_int64(kCompareVersion, check.version);
   }
-  KeyRange records{kDeploymentPrefix, kDeploymentPrefix};
-  ++records.end.back();
+  const KeyRange records = MakeRecordRange();
   WriteRange(transaction, kTxnFailure, kOperationRange, records);
   if (check.always_reads_records) WriteRange(transaction, kTxnSuccess, kOperationRange, records);
 }
@@ -128,6 +144,12 @@ std::string_view ReadHeader(std::string_view response) {
 
 }  // namespace
 
+KeyRange MakeRecordRange() {
+  KeyRange range{kDeploymentPrefix, kDeploymentPrefix};
+  ++range.end.back();
+  return range;
+}
+
 std::string EncodeEtcdTransaction(const StoreRequest& request,
                                   const std::optional<RecordCheck>& record_check) {
   std::string message;
@@ -143,11 +165,7 @@ std::string EncodeEtcdTransaction(const StoreRequest& request,
   for (const KeyRange& range : request.deletions) {
     WriteRange(transaction, kTxnSuccess, kOperationDelete, range);
   }
-  // Before 3.4.42, etcd can answer a read-only transaction with stale values after a pause or a
-  // change of the leader. A deletion sends it through the Raft log, and is allowed at the quota.
-  if (request.puts.empty() && request.deletions.empty()) {
-    WriteRange(transaction, kTxnSuccess, kOperationDelete, {kAbsentKey});
-  }
+  if (request.puts.empty() && request.deletions.empty()) WriteEmptyDeletion(transaction);
   for (const KeyRange& range : request.reads) {
     WriteRange(transaction, kTxnSuccess, kOperationRange, range);
     WriteRange(transaction, kTxnFailure, kOperationRange, range);
@@ -155,8 +173,37 @@ std::string EncodeEtcdTransaction(const StoreRequest& request,
   return message;
 }
 
+std::string EncodeEtcdRead(const std::vector<KeyRange>& reads, std::uint64_t revision) {
+  std::string message;
+  pbf_writer transaction(message);
+  WriteEmptyDeletion(transaction);
+  for (const KeyRange& range : reads) {
+    WriteRange(transaction, kTxnSuccess, kOperationRange, range, revision);
+  }
+  return message;
+}
+
+std::string EncodeEtcdHashRequest(std::uint64_t revision) {
+  std::string message;
+  pbf_writer(message).add_uint64(kHashRevision, revision);
+  return message;
+}
+
+EtcdHash DecodeEtcdHash(std::string_view message) {
+  return {.hash = ReadInteger(message, kHashValue),
+          .latest_revision = ReadInteger(ReadHeader(message), kHeaderRevision),
+          .compacted_revision = ReadInteger(message, kHashCompactedRevision)};
+}
+
+int DecodeEtcdMemberCount(std::string_view message) {
+  return static_cast<int>(ReadStrings(message, kListMembers).size());
+}
+
 EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
-  EtcdTransactionResult result{.raft_term = ReadInteger(ReadHeader(message), kHeaderRaftTerm)};
+  const std::string_view header = ReadHeader(message);
+  EtcdTransactionResult result{.raft_term = ReadInteger(header, kHeaderRaftTerm),
+                               .revision = ReadInteger(header, kHeaderRevision),
+                               .member_id = ReadInteger(header, kHeaderMemberId)};
   result.response.status = ReadInteger(message, kTxnSucceeded) != 0 ? StoreStatus::kApplied
                                                                     : StoreStatus::kConditionFailed;
   for (const std::string_view operation : ReadStrings(message, kTxnResponses)) {

@@ -11,8 +11,10 @@ namespace hulmesh {
 
 inline constexpr std::string_view kEtcdKeyPrefix = "hulmesh/";
 inline constexpr std::string_view kEtcdTransactionMethod = "/etcdserverpb.KV/Txn";
-// Its request is the empty message.
+inline constexpr std::string_view kEtcdHashMethod = "/etcdserverpb.Maintenance/HashKV";
+// The requests of these two are the empty message.
 inline constexpr std::string_view kEtcdStatusMethod = "/etcdserverpb.Maintenance/Status";
+inline constexpr std::string_view kEtcdMemberListMethod = "/etcdserverpb.Cluster/MemberList";
 
 // The keys of deployment_records.h. Each write of one also writes kDeploymentVersionKey.
 inline constexpr const char* kDeploymentPrefix = "deployment/";
@@ -29,6 +31,14 @@ struct EtcdTransactionResult {
   std::uint64_t raft_term = 0;
   std::vector<KeyValue> records;  // Those that a RecordCheck has read.
   std::int64_t record_version = 0;
+  std::uint64_t revision = 0;  // The member's latest.
+  std::uint64_t member_id = 0;
+};
+
+struct EtcdHash {
+  std::uint64_t hash = 0;
+  std::uint64_t latest_revision = 0;
+  std::uint64_t compacted_revision = 0;
 };
 
 struct EtcdMemberStatus {
@@ -36,8 +46,18 @@ struct EtcdMemberStatus {
   std::uint64_t raft_term = 0;
 };
 
+// The keys that a RecordCheck reads.
+[[nodiscard]] KeyRange MakeRecordRange();
+
 [[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request,
                                                 const std::optional<RecordCheck>& record_check);
+// A transaction that reads the values at `revision`, or the latest if that is 0.
+[[nodiscard]] std::string EncodeEtcdRead(const std::vector<KeyRange>& reads,
+                                         std::uint64_t revision);
+// Requests the hash of all keys and values up to `revision`, or up to the latest if that is 0.
+[[nodiscard]] std::string EncodeEtcdHashRequest(std::uint64_t revision);
+[[nodiscard]] EtcdHash DecodeEtcdHash(std::string_view message);
+[[nodiscard]] int DecodeEtcdMemberCount(std::string_view message);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
 [[nodiscard]] EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message);
 

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "operations/etcd/host_records.h"
-#include "operations/etcd/value_checksum.h"
 
 namespace hulmesh {
 namespace {
@@ -13,12 +12,7 @@ constexpr std::int64_t kImpossibleVersion = -1;
 
 std::vector<HostAddress> ParseHostRecords(const std::vector<KeyValue>& records, int host_count) {
   std::map<std::string, std::string> values;
-  for (const auto& [key, value] : records) {
-    const std::string& text = values[key] = std::string(value.begin(), value.end());
-    Require<CorruptData>(
-        VerifyJsonRecord(key, text) != RecordIntegrity::kCorrupt,
-        "its value of key={} is corrupt; stop the member and delete its etcd/N/data", key);
-  }
+  for (const auto& [key, value] : records) values[key].assign(value.begin(), value.end());
   std::vector<HostAddress> hosts;
   try {
     const auto first_addresses = ParseRecord<FirstAddressesRecord>(values[kFirstAddressesKey]);

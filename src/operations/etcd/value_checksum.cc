@@ -31,9 +31,7 @@ bool RemoveChecksum(std::string_view key, Bytes& value) {
   const bool has_hash =
       reader.Take<std::uint64_t>() == ComputeChecksum(key, ByteView(value).first(content_size));
   const bool has_magic = reader.Take<std::uint64_t>() == kChecksumMagic;
-  Require<CorruptData>(has_hash == has_magic,
-                       "its value of key={} is corrupt; stop the member and delete its etcd/N/data",
-                       key);
+  Require<CorruptData>(has_hash == has_magic, "its value of key={} is corrupt", key);
   if (has_hash) value.resize(content_size);
   return has_hash;
 }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <thread>
+
+#include "io/state_directory.h"
+
+namespace hulmesh {
+
+// Returns a thread that waits until the starting `member` has a quorum, clears the space alarms
+// that an earlier release has left, and runs CompareEtcdHashes until that has a verdict.
+[[nodiscard]] std::jthread StartEtcdMemberChecks(const StateDirectory& state_directory, int member);
+
+}  // namespace hulmesh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "io/state_directory.h"
+#include "operations/deployment/deployment.h"
+#include "protocol/store_messages.h"
+
+// Finds and reports an etcd member whose database differs from those of the other two. The process
+// must ignore SIGPIPE. Design: journal/etcd-corruption.md.
+namespace hulmesh {
+
+inline constexpr std::string_view kEtcdDivergenceReason =
+    "its database is corrupt: it differs from those of both other members";
+
+// Returns the instruction that makes `member` rejoin with the data of the others.
+[[nodiscard]] std::string DescribeEtcdRepair(const Deployment& deployment, int member);
+
+// The key that marks a member as corrupt. One that rejoins has another `member_id`, in decimal.
+[[nodiscard]] std::string MakeCorruptMemberKey(std::string_view member_id);
+[[nodiscard]] StoreRequest MakeCorruptMemberReport(std::uint64_t member_id);
+
+// Compares the hash of the database of `member` with that of another member at one revision. If
+// they differ, it asks the third, and marks and logs the one that differs from both others. A
+// member applies no write while it computes its hash. Throws Error if there is no verdict yet.
+void CompareEtcdHashes(const StateDirectory& state_directory, int member);
+
+}  // namespace hulmesh
