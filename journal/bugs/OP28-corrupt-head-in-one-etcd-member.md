@@ -16,7 +16,8 @@ etcd's database has no checksums, and each member evaluates a comparison on its 
 
 `EtcdClient` appends a hash of the key and content, and a constant, to each value. Each transaction also reads the head, which stays corrupt on a member that has diverged. An answer with a corrupt value counts as none, and the client avoids that member for 60 s. The status calls the member unhealthy, and says what to delete. Values of earlier releases have no checksum and stay readable. etcd's own initial check was not used, since it also stops a healthy member that starts beside a corrupt one.
 
-That left a flipped bit in a key, which makes it absent or gives it its previous value, and in a value of an earlier release. So a read now needs the same answer from two members, and a starting member
+That left a flipped bit in a value of an earlier release, or in a key, which makes it absent or gives it its previous value. A node then exited, a recorded outcome was reported as expired,
+or a new state directory missed the retention setting. So a read now needs the same answer from two members, and a starting member
 compares its hash with another's. The status names the member that differs, and the command that repairs it. See [the design](../etcd-corruption.md).
 
 ## Cost

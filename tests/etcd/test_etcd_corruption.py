@@ -1,6 +1,7 @@
 """One etcd member with a corrupt key or value costs only a delay, and is reported."""
 
 import base64
+import json
 import os
 import re
 import subprocess
@@ -104,6 +105,17 @@ def restart_node(hosts):
     wait_until(lambda: hosts.get_status()["state"] == "serving")
 
 
+def archive_first_step(create_hosts):
+    """Returns the hosts, and the ticket of a step whose outcome is only in etcd."""
+    hosts = create_hosts("--no-fsync", "--link-rate=unlimited", a="z=0 etcd")
+    hosts.start_all()
+    with hulmesh.connect(hosts.directory / "a", [0]) as client:
+        batches = make_batches(client, 1)
+        steps = [client.submit(batches) for _ in range(1300)]
+        client.synchronize()
+    return hosts, steps[0].ticket
+
+
 def test_steps_survive_a_leader_with_a_corrupt_head(create_hosts):
     hosts = create_hosts(a="z=0 etcd")
     hosts.start_all()
@@ -120,17 +132,12 @@ def test_steps_survive_a_leader_with_a_corrupt_head(create_hosts):
 
 
 def test_old_outcome_comes_from_a_member_with_an_intact_archive(create_hosts, tmp_path):
-    hosts = create_hosts("--no-fsync", "--link-rate=unlimited", a="z=0 etcd")
-    hosts.start_all()
-    with hulmesh.connect(tmp_path / "a", [0]) as client:
-        batches = make_batches(client, 1)
-        steps = [client.submit(batches) for _ in range(1300)]
-        client.synchronize()
+    hosts, ticket = archive_first_step(create_hosts)
     flip_bit(hosts, b"archive/%020d" % 0, 4)  # In the step number of the first outcome.
     make_first_member_lead(hosts)
     restart_node(hosts)
     with hulmesh.connect(tmp_path / "a") as client:
-        assert client.get_outcome(steps[0].ticket).step == 0
+        assert client.get_outcome(ticket).step == 0
     wait_until(lambda: "is corrupt" in (tmp_path / "a/cluster.log").read_text())
 
 
@@ -173,17 +180,23 @@ def test_node_waits_for_third_member_while_two_differ(create_hosts, tmp_path):
 
 
 def test_old_outcome_comes_from_members_with_its_key(create_hosts, tmp_path):
-    hosts = create_hosts("--no-fsync", "--link-rate=unlimited", a="z=0 etcd")
-    hosts.start_all()
-    with hulmesh.connect(tmp_path / "a", [0]) as client:
-        batches = make_batches(client, 1)
-        steps = [client.submit(batches) for _ in range(1300)]
-        client.synchronize()
+    hosts, ticket = archive_first_step(create_hosts)
     corrupt_database(hosts, b"hulmesh/archive/%020d" % 0, b"hulmesh/archivd/%020d" % 0)
     make_first_member_lead(hosts)
     assert read_key(hosts, 0, b"archive/%020d" % 0) == []
     with hulmesh.connect(tmp_path / "a") as client:
-        assert client.get_outcome(steps[0].ticket).step == 0
+        assert client.get_outcome(ticket).step == 0
+
+
+def test_new_directory_gets_the_settings_that_one_member_lacks(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd", d="z=2")
+    hosts.start_all("--retain-steps=300")
+    hosts.run("d", "down", "--remove")
+    corrupt_database(hosts, b"hulmesh/settings", b"hulmesh/settingr")
+    make_first_member_lead(hosts)
+    assert read_key(hosts, 0, b"settings") == []
+    hosts.start("d", "--prepare-only")
+    assert json.loads((tmp_path / "d/cluster.json").read_text())["retained_step_count"] == 300
 
 
 @pytest.mark.parametrize("is_compacted", [False, True])

@@ -495,7 +495,7 @@ def test_new_directory_reads_past_a_corrupt_member(create_hosts, tmp_path):
     address = hosts.addresses["e"].encode()
     database_path.write_bytes(content.replace(address + b'"', address[:-1] + b'7"'))
     hosts.run("a", "up", "--no-wait")
-    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_healthy"])
+    wait_until(lambda: "corrupt" in str(hosts.get_status()["etcd_members"][0]["error"]))
     hosts.run("a", "fault", "restart", "--machine=0")  # Its first read now goes to member 0.
     warning = "first_addresses is corrupt; stop the member"
     wait_until(lambda: warning in (tmp_path / "a/cluster.log").read_text())
