@@ -286,3 +286,18 @@ def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt(run_hulm
         wait_for_member_count(cluster, 7)
         with cluster.connect([]) as client:
             assert len(client.fetch(step, 7).output) == 8
+
+
+def test_old_unclaimed_result_is_repaired_from_a_sole_holder_that_is_no_member():
+    with start_small_cluster("9x1x1", allow_faults=True) as cluster:
+        step = commit_old_unclaimed_result(cluster)
+        paths = [cluster.state_dir / f"machines/{machine}/pid" for machine in (6, 7, 8)]
+        for pid in [int(path.read_text().split()[0]) for path in paths]:
+            os.kill(pid, signal.SIGKILL)
+        wait_for_member_count(cluster, 6)
+        cluster.inject_fault("restart", machine=7)  # Both of its neighbors are dead.
+        expected = {"unclaimed_result_count": 1, "under_replicated_result_count": 0}
+        wait_until(lambda: expected.items() <= cluster.get_status().items())
+        cluster.inject_fault("kill", machine=7)
+        with cluster.connect([0]) as client:
+            assert len(client.fetch(step, 7).output) == 8

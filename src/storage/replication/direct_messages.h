@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -9,6 +10,12 @@
 // The protocol by which a member reads the copies of a non-member over the management network. A
 // request is an encoded DirectRequest, and its response the fields of the query's Reply type.
 namespace hulmesh {
+
+// Returns the delay before `machine_count` non-members are asked again, since they may start or
+// stop without a new epoch. It limits a sender to 16 requests a second.
+[[nodiscard]] inline Duration ComputeSearchInterval(std::size_t machine_count) {
+  return std::chrono::seconds(1 + machine_count / 16);
+}
 
 // Selects the committed copy of a result on a machine that may not know the step's outcome.
 struct CopyKey {
@@ -67,9 +74,20 @@ struct DirectReadQuery {
   HULMESH_FIELDS(key, row_index)
 };
 
+// Asks for the sealed copies for which the receiver has no receipt.
+struct DirectListQuery {
+  struct Reply {
+    std::vector<SealRecord> records;  // Ascending by copy number.
+    HULMESH_FIELDS(records)
+  };
+  static constexpr std::size_t kMaxRecordCount = 512;
+  CopyNumber first_copy = 0;
+  HULMESH_FIELDS(first_copy)
+};
+
 struct DirectRequest {
   ClusterId cluster = 0;
-  std::variant<DirectLocateQuery, DirectReadQuery> query;
+  std::variant<DirectLocateQuery, DirectReadQuery, DirectListQuery> query;
   HULMESH_FIELDS(cluster, query)
 };
 

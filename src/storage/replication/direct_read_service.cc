@@ -66,4 +66,15 @@ void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectReadQu
       });
 }
 
+void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectListQuery& query) {
+  DirectListQuery::Reply reply;
+  for (const SealRecord& record : store_.ListSealedCopies()) {
+    if (reply.records.size() == DirectListQuery::kMaxRecordCount) break;
+    if (record.copy < query.first_copy || corrupt_copies_.contains(record.copy)) continue;
+    if (record.step && store_.GetReceivedSteps(record.seal.rank).Contains(*record.step)) continue;
+    reply.records.push_back(record);
+  }
+  host_.SendDirectResponse(request_id, Encode(reply));
+}
+
 }  // namespace hulmesh

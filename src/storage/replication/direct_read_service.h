@@ -25,6 +25,7 @@ class DirectReadService {
       std::span<const CopyKey> keys) const;
   void AnswerQuery(std::uint64_t request_id, const DirectLocateQuery& query);
   void AnswerQuery(std::uint64_t request_id, const DirectReadQuery& query);
+  void AnswerQuery(std::uint64_t request_id, const DirectListQuery& query);
 
   StorageHost& host_;
   CopyStore& store_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "storage/replication/direct_messages.h"
 #include "storage/replication/test_store_cluster.h"
 
 namespace hulmesh {
@@ -72,6 +73,47 @@ TEST_F(DirectReadTest, RepairsFromANonMember) {
   for (MachineId id = 0; id < 5; ++id) cluster_.Wipe(id);
   cluster_.BeginEpoch();
   EXPECT_EQ(cluster_.GetFetchStatus(kReader, step, 0), FetchStatus::kOk);
+}
+
+TEST_F(DirectReadTest, CountsAndRepairsOldUnclaimedResultsOfANonMemberThatStartsLater) {
+  constexpr std::uint64_t kStepCount = DirectListQuery::kMaxRecordCount + 10;
+  for (StepId step = 1; step < kStepCount; ++step) cluster_.CommitStep(job_, {0}, false);
+  const CallId call = cluster_.GetNextCall(job_);
+  cluster_.StoreResults(call, 0, 5);
+  cluster_.Run();
+  for (const MachineId id : {0, 1}) cluster_.Kill(id);
+  const StepId unidentified_step = cluster_.Decide(call, {0});
+  for (int count = 0; count < 3; ++count) {
+    // Committed steps without results make the others old.
+    const Outcome outcome{cluster_.registry.decided_step_count, cluster_.GetNextCall(job_),
+                          cluster_.registry.epoch};
+    cluster_.outcomes.push_back(outcome);
+    cluster_.Append(CallDecided{outcome});
+  }
+  CutOffHolders();
+  cluster_.Run(5s);
+  cluster_.Start(1);
+  cluster_.Run(10s);
+  EXPECT_EQ(cluster_.GetCounts(), ResultCounts({0, 0, kStepCount}));
+  cluster_.Wipe(1);
+  for (const StepId step : {StepId{0}, unidentified_step}) {
+    EXPECT_EQ(cluster_.GetFetchStatus(kReader, step, 0), FetchStatus::kOk);
+  }
+}
+
+TEST_F(DirectReadTest, FirstCountsIncludeAnOldUnclaimedResultOfANonMember) {
+  CommitStep(kLargeRowCount);
+  for (int count = 0; count < 3; ++count) cluster_.CommitStep(job_, {0});
+  cluster_.Run();
+  cluster_.Kill(0);
+  cluster_.machines[1].is_paused = true;
+  PreventRepairs();
+  CutOffHolders();
+  cluster_.Run();
+  EXPECT_EQ(cluster_.GetCounts(), std::nullopt);
+  cluster_.machines[1].is_paused = false;
+  cluster_.Run();
+  EXPECT_EQ(GetUnderReplicatedAndLostCounts(), Counts(4, 0));
 }
 
 TEST_F(DirectReadTest, RepairedResultKeepsTheReceiptOfTheNonMember) {

@@ -11,8 +11,6 @@ namespace {
 // permits several more, so that many silent machines cost few successive timeouts.
 constexpr std::size_t kInitialRequestCount = 16;
 constexpr std::size_t kRequestsPerResponse = 8;
-// Of the whole node. Each request takes a file descriptor.
-constexpr std::size_t kMaxPendingRequestCount = 256;
 
 }  // namespace
 
@@ -64,13 +62,14 @@ void NonMemberLocator::Poll() {
     const auto entry = searches_.extract(id);
     if (!entry.empty()) entry.mapped().handle_result(entry.mapped().result);
   }
-  // The searches take turns, so that each gets to ask its likely holders.
-  for (bool has_sent = true; std::exchange(has_sent, false);) {
-    for (auto& [id, search] : searches_) {
-      if (!CanSendQuery(search)) continue;
-      SendQuery(id, search);
-      has_sent = true;
-    }
+  // The search with the fewest requests has priority, so that each gets to ask its likely holders.
+  const auto get_priority = [this](const auto& entry) {
+    return CanSendQuery(entry.second) ? entry.second.request_count : SIZE_MAX;
+  };
+  while (!searches_.empty()) {
+    auto& [id, search] = *std::ranges::min_element(searches_, {}, get_priority);
+    if (!CanSendQuery(search)) break;
+    SendQuery(id, search);
   }
 }
 
@@ -85,7 +84,7 @@ bool NonMemberLocator::CanSendQuery(const Search& search) const {
   return search.pending_lookup_count == 0 && search.request_count < search.machines.size() &&
          search.request_count <
              kInitialRequestCount + kRequestsPerResponse * search.response_count &&
-         peers_.GetPendingDirectRequestCount() < kMaxPendingRequestCount;
+         peers_.HasDirectCapacity();
 }
 
 void NonMemberLocator::SendQuery(std::uint64_t search_id, Search& search) {

@@ -7,6 +7,7 @@
 #include "storage/replication/client_request_service.h"
 #include "storage/replication/direct_read_service.h"
 #include "storage/replication/format1_importer.h"
+#include "storage/replication/non_member_surveyor.h"
 #include "storage/replication/outcome_pinner.h"
 #include "storage/replication/relayed_outcome_finder.h"
 #include "storage/replication/repair_target.h"
@@ -75,6 +76,7 @@ class ReplicatedResultStore final : public ResultStore {
     source_.EndEpoch();
     holder_.EndEpoch();
     locator_.EndEpoch();
+    surveyor_.EndEpoch();
     tracker_.EndEpoch();
     transfer_.EndEpoch();
     repair_target_.EndEpoch();
@@ -131,6 +133,7 @@ class ReplicatedResultStore final : public ResultStore {
     if (is_active_) {
       outcome_finder_.Poll(now);
       SendInventories();
+      surveyor_.Poll(now);
       HandleWaitingMessages();
       locator_.Poll();
       tracker_.Poll(now);
@@ -161,7 +164,7 @@ class ReplicatedResultStore final : public ResultStore {
                      holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
                      slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
                      transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
-                     locator_.GetNextDeadline(),
+                     locator_.GetNextDeadline(), surveyor_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -339,7 +342,7 @@ class ReplicatedResultStore final : public ResultStore {
         peers_.SendRequest(peers_.GetTracker(rank), part, count_reply);
       }
     }
-    count_reply({});
+    surveyor_.StartSurvey(std::bind_front(count_reply, EmptyReply{}));
   }
 
   [[nodiscard]] std::optional<CountReport> MakeCountReport() const {
@@ -511,6 +514,7 @@ class ReplicatedResultStore final : public ResultStore {
   SlowDiskList slow_disks_;
   BackupHolder holder_{registry_, peers_, store_, catalog_, health_};
   NonMemberLocator locator_{config_, registry_, outcome_finder_, peers_};
+  NonMemberSurveyor surveyor_{config_, registry_, outcome_finder_, peers_};
   ResultTracker tracker_{
       config_, registry_,   peers_,   policy_,
       store_,  slow_disks_, locator_, std::bind_front(&ReplicatedResultStore::ApplyReceipt, this)};

@@ -13,8 +13,6 @@ constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
 constexpr Duration kUnclaimedInterval = std::chrono::milliseconds(250);
 constexpr Duration kRepairRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxRepairCount = 4;
-// Limits the rate of the repeated searches of one tracker.
-constexpr int kSearchRequestsPerInterval = 16;
 
 void SetMembership(std::set<ResultId>& ids, ResultId id, bool is_member) {
   if (is_member) {
@@ -87,6 +85,10 @@ void ResultTracker::BeginEpoch() {
 }
 
 void ResultTracker::HandleInventory(MachineId sender, const Inventory& inventory) {
+  if (inventory.is_for_non_member) {
+    for (const CopyDescription& description : inventory.copies) FindOrAddResult(description);
+    return;
+  }
   inventory_senders_[inventory.receipt.rank].Insert(sender);
   for (const CopyDescription& description : inventory.copies) AddCopies(description, {&sender, 1});
 }
@@ -257,11 +259,10 @@ bool ResultTracker::CanStartSearch() const {
 }
 
 void ResultTracker::SearchNonMembers(Time now) {
-  const int absent_count = config_.GetMachineCount() - static_cast<int>(peers_.GetMembers().size());
+  const std::size_t absent_count = config_.GetMachineCount() - peers_.GetMembers().size();
   const bool needs_repetition = is_repair_started_ && absent_count > 0 && !is_searching_ &&
                                 search_queue_.empty() && !memberless_results_.empty();
-  if (AdvanceTimer(search_time_, needs_repetition, now,
-                   kRepairRetryInterval * (1 + absent_count / kSearchRequestsPerInterval))) {
+  if (AdvanceTimer(search_time_, needs_repetition, now, ComputeSearchInterval(absent_count))) {
     search_queue_ = memberless_results_;
   }
   if (!CanStartSearch()) return;

@@ -103,7 +103,7 @@ void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) cons
 
 std::optional<MachineSet> RootStorageService::FindSoleHolders() const {
   if (!registry_.repairs.IsRepairComplete()) return std::nullopt;
-  return FindHoldersOfUntrackedResults(registry_);
+  return FindHoldersOfUntrackedResults(registry_, registry_.repairs.GetSoleHolders());
 }
 
 std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {

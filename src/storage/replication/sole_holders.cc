@@ -20,14 +20,14 @@ MachineSet ComputeSoleHolders(const ClusterConfig& config, const Registry& regis
   return holders - registry.members;
 }
 
-MachineSet FindHoldersOfUntrackedResults(const Registry& registry) {
+MachineSet FindHoldersOfUntrackedResults(const Registry& registry, const MachineSet& sole_holders) {
   const ResultRetention& results = registry.results;
   StepId oldest_step = results.GetFirstUnexpiredStep();
   if (const auto released = results.GetReleasedSteps().FindRange(oldest_step))
     oldest_step = released->end;
   if (results.IsRecent(oldest_step, /*job=*/0)) return {};
   MachineSet holders;
-  for (const MachineId machine : registry.repairs.GetSoleHolders().ToVector()) {
+  for (const MachineId machine : sole_holders.ToVector()) {
     if (results.WasMemberSince(machine, oldest_step)) holders.Insert(machine);
   }
   return holders;

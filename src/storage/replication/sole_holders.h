@@ -9,8 +9,9 @@ namespace hulmesh {
 // Returns RepairCompleted::sole_holders for a repair that is complete in the registry's epoch.
 [[nodiscard]] MachineSet ComputeSoleHolders(const ClusterConfig& config, const Registry& registry);
 
-// Returns the recorded sole holders that were members during a step that is neither recent, nor
+// Returns those of `sole_holders` that were members during a step that is neither recent, nor
 // released, nor expired.
-[[nodiscard]] MachineSet FindHoldersOfUntrackedResults(const Registry& registry);
+[[nodiscard]] MachineSet FindHoldersOfUntrackedResults(const Registry& registry,
+                                                       const MachineSet& sole_holders);
 
 }  // namespace hulmesh

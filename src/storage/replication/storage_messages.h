@@ -161,7 +161,8 @@ struct Inventory {
   using Reply = EmptyReply;
   Receipt receipt;
   std::vector<CopyDescription> copies;
-  HULMESH_FIELDS(receipt, copies)
+  bool is_for_non_member = false;  // A non-member has `copies`, and the sender has listed them.
+  HULMESH_FIELDS(receipt, copies, is_for_non_member)
 };
 
 // To the root: all inventories of the sender are answered.

@@ -85,9 +85,10 @@ class StorePeers {
     --pending_direct_request_count_;
     HandleReply(request_id, message);
   }
-  // Includes those of earlier epochs.
-  [[nodiscard]] std::size_t GetPendingDirectRequestCount() const {
-    return pending_direct_request_count_;
+  // Returns whether a search may send another query. Each takes a file descriptor, also beyond the
+  // end of its epoch.
+  [[nodiscard]] bool HasDirectCapacity() const {
+    return pending_direct_request_count_ < kMaxDirectRequestCount;
   }
 
   // Messages to this machine do not pass through the host.
@@ -95,6 +96,8 @@ class StorePeers {
   [[nodiscard]] std::vector<Bytes> TakeLocalMessages();
 
  private:
+  static constexpr std::size_t kMaxDirectRequestCount = 256;
+
   template <typename Message>
   void SendWithHeader(MachineId destination, StoragePriority priority, StorageMessageType type,
                       std::uint64_t request_id, const Message& message) {
