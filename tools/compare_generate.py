@@ -68,11 +68,11 @@ def list_methods(rank: int, model: Any, options: Any) -> dict[str, list[Any]]:
     modules = [layer.mlp.experts for layer in model.model.layers]
     experts = [Experts(options.hidden, options.intermediate) for _ in modules]
     for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
-        experts[layer].weights[expert] = [weights["gate_up_proj"], weights["down_proj"]]
+        experts[layer].weights[expert] = [each.detach().clone() for each in weights.values()]
     layers = [GlooLayer(rank, each) for each in experts]
     grouped_layers = [
         GroupedGlooLayer(
-            rank, each, functools.partial(model.expert_parallelism._run_experts, layer)
+            rank, each, functools.partial(model.expert_parallelism._experts.run_experts, layer)
         )
         for layer, each in enumerate(experts)
     ]

@@ -1,4 +1,4 @@
-# CN63: training never resumes if the processes wait for each other between retries (partly open)
+# CN63: training never resumes if the processes wait for each other between retries
 
 ## Found by
 
@@ -12,7 +12,7 @@ One process raised in a pass, as for lack of memory. With a collective between t
 
 That process had made one call fewer. Its next pass failed at once with the step that it had missed, and it waited in the collective while the others' next step timed out. The same followed a timeout in which only some processes had got their outputs.
 
-## Fix
+## Fix in version 0.4.0
 
 The first dispatch of a pass has a label of its own, and a `TIMEOUT` or `REJECTED` failure now carries the label of one of its step's calls, as a `MISMATCH` did. A first dispatch that fails with a label from within a pass has met the others' previous pass, and is repeated. A late process meets only first dispatches, so it sees every failure.
 
@@ -22,7 +22,7 @@ Hooks on the model tell a process that has raised from one that is late: its pas
 
 An exception in the experts' forward pass cancels the dispatch at once.
 
-## What remains
+## What that left
 
 If a process raises before the first MoE layer and skips its batch, the iterations shift, or with a collective each later pass times out. It makes the same calls as one that repeats its call, which must pair with the others' waiting pass.
 
@@ -45,10 +45,16 @@ Rejecting a step after each exception was not built. If a process raises in the 
 
 A count of the model's calls in the label was not built. The counts differ for good after an exception between two passes, so each failure would have to reset them.
 
-## Cost
+## Its cost
 
 The nodes' message `UnnoticedCall` has one more field. With a collective between the attempts, the others wait for one `timeout`. An exception in the experts' backward pass fails the next pass too, on all processes.
 
+## Fix
+
+The [design](../moving-experts.md) replaces the above. `run_iteration(index)` commits an iteration on all processes or on none. Outside of it, an exception in the model rejects the others' next step, and all later passes raise, so none can shift.
+
+A batch that one process skips outside of an iteration, without calling the model, still shifts its later batches: it makes the calls of a late process. The others' last pass then raises, unless all have skipped equally many.
+
 ## Test
 
-`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/pytorch/test_python_torch_pass_pairing.py`, with expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/client/test_python_inputs.py`.
+`test_iterations_commit_on_all_processes_or_on_none` and `test_exception_outside_of_an_iteration_fails_later_passes_on_all` and `test_batch_that_one_process_skips_outside_of_an_iteration_raises_at_the_end` in `tests/pytorch/test_python_torch_pass_pairing.py`.

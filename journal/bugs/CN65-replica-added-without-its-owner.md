@@ -1,4 +1,4 @@
-# CN65: a replica that is added while its owner is absent has the checkpoint's weights (partly open)
+# CN65: a replica that is added while its owner is absent has the checkpoint's weights
 
 ## Found by
 
@@ -12,9 +12,9 @@ A process had overwritten its experts, and its machine was down while a placemen
 
 The cluster does not wait for the approval of an absent worker, and no process knew of another's changes. The owner's own experts stayed the same, so it got no callback.
 
-## Fix
+## Fix in version 0.4.0
 
-The log has each worker's [weight state](../../src/control/commit/README.md#modified-weights).
+The log has each worker's weight state.
 
 - Before an expert call, a process compares the expert's version counters and its first and last rows. It declares a change before it computes with it.
   Once the caller has accessed the parameters, it also compares the checksum: in the first call after `get_expert_parameters()`, and otherwise in 2% of its time.
@@ -32,12 +32,15 @@ Each forward pass compared the placement with the latest one that its process ha
 Independent testing showed that the owner then raised for good if all processes overwrote their experts alike after the change, so the attempt was undone.
 The check now runs at the return, and accepts a replica in a process that has changed its own experts since it loaded it.
 
-## Cost
+## Its cost
 
 A field in the client protocol, and a trailing field in the snapshot. Each expert call of a model with a checkpoint reads two rows of each parameter until the first change.
 The tokens of a dead process that had changed an expert stay refused until it, or the whole model, is restarted.
 
+## Fix
+
+The [design](../moving-experts.md) replaces the above. A served expert changes only in a collective update, whose manifest every process has before any serves it. The receiver of a move verifies the expert against that manifest, so the owner's absence no longer matters.
+
 ## Test
 
-`test_overwritten_expert_of_an_absent_process_gets_no_replica`, `test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` and the tests after them in
-`tests/pytorch/test_python_torch_moving_experts.py`. `test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint` is an expected failure.
+`test_repair_after_an_update_never_serves_the_checkpoint` and `test_only_copy_of_an_update_outlasts_a_placement_that_its_receiver_missed` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -18,6 +18,8 @@ It looked like the old launch's late rank.
 A client's description has a hash of `TORCHELASTIC_RUN_ID`. A client whose id differs from that of a live peer joins, so one step fails with
 `JOIN`, as for any other overlap of launches. A caller that repeats the step still needs `model_id` to keep different weights apart.
 
+The processes of a parallelized model with a process group also agree on a random id in the group's store, and name their job after it. Its default `model_id` covers all weights of the experts.
+
 ## What remains
 
 Launches that have no id, or the same one, cannot be told apart. Take two histories. In one, rank 1 of a launch connects late. In the other, it
@@ -35,3 +37,4 @@ One failed step for a job that is spread over two launches on purpose.
 
 `test_rank_of_another_launch_joins_although_it_was_awaited` in `tests/client/test_python_restarts.py`.
 The expected failure `test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited` in `tests/client/test_python_restarts.py` shows what remains.
+`test_each_launch_with_a_process_group_has_its_own_job` in `tests/pytorch/test_python_torch_weight_versions.py` covers the random id.

@@ -12,14 +12,18 @@ One process of a parallelized model was paused, or its machine was down, and ano
 
 It requested both repairs in one change, which was abandoned for lack of the first process's approval.
 
-## Fix
+## Fix in version 0.4.0
 
 The rebalancer first requests the repairs that need no unavailable process's approval.
 
-## Cost
+## Its cost
 
 One more change of the placement. A repair can wait 15 s behind an earlier attempt for a paused process. `place --exclude-dead` still makes one change for a model, and fails until the paused process resumes or exits.
 
+## Fix
+
+The [design](../moving-experts.md) replaces the above. No previous host approves a move any more, so a paused process blocks neither the rebalancer nor `place --exclude-dead`.
+
 ## Test
 
-`test_rebalancer_replaces_an_exited_process_beside_an_absent_one` in `tests/pytorch/test_python_torch_absent_owners.py`.
+`test_command_replaces_a_paused_process_with_its_version` in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -1,6 +1,8 @@
 """PyTorch and its wrappers see exactly the experts that a parallelized model serves."""
 
 import gc
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -93,8 +95,9 @@ def check_fsdp_after_drain(rank, checkpoint, ignores_modules):
         torch.distributed.barrier()
         if rank == 1:
             parallelism.client.apply_placement([[*range(8), *[-1] * 8]])
-            wait_until(lambda: not parallelism._experts.weights)
+            wait_until(lambda: not parallelism.get_expert_parameters())
         torch.distributed.barrier()
+        parallelism.begin_training(requires_grad=True)
         run_backward(wrapper, rank)
         plain = create_model()
         for each in range(2):
@@ -246,14 +249,17 @@ def test_last_layer_accumulates_gradients_above_layers_in_evaluation_mode(evalua
 
 def test_process_that_is_late_for_two_passes_sees_both_failures():
     def check_rank(rank, model, barrier):
+        run_iteration = model.expert_parallelism.run_iteration
+        model.expert_parallelism.begin_training()
         if rank == 1:
             barrier()
-        for _ in range(2):
-            with pytest.raises(hulmesh.StepFailed):
+        for index in range(2):
+            with pytest.raises(hulmesh.IterationFailed), run_iteration(index):
                 run_backward(model, rank)
         if rank == 0:
             barrier()
-        run_backward(model, rank)
+        with run_iteration(2):
+            run_backward(model, rank)
         assert_expert_gradients_are_plain(model, plain)
 
     plain = create_model()
@@ -275,9 +281,8 @@ def test_head_alone_trains_with_replicas():
 
 def test_experts_are_served_during_a_conversion_of_their_dtype():
     def check_rank(rank, model, barrier):
-        if rank == 1:  # The state of `float()` after it has converted these parameters.
-            for parameter in list_expert_parameters(model)[:3]:
-                parameter.data = parameter.data.float()
+        if rank == 1:  # The state of `float()` after it has converted this layer.
+            get_plain_experts(model, 0).float()
         barrier()
         if rank == 0:
             assert_logits_are_close(compute_logits(model), expected)
@@ -424,3 +429,29 @@ def test_optimizer_from_before_parallelize_is_checked_with_a_closure_and_after_g
                 optimizer.step()
             finally:
                 gc.unfreeze()
+
+
+def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
+    from hulmesh.transformers._stale_optimizers import collect_optimized_ids
+
+    is_searching, is_tuple_finished = threading.Event(), threading.Event()
+
+    class BlockingGroups(list):
+        def __iter__(self):
+            is_searching.set()
+            is_tuple_finished.wait(60)
+            return super().__iter__()
+
+    def generate_search():
+        yield pool.submit(collect_optimized_ids)
+        assert is_searching.wait(60)
+
+    parameter = torch.nn.UninitializedParameter()
+    optimizer = torch.optim.AdamW([parameter])
+    optimizer.param_groups = BlockingGroups(optimizer.param_groups)
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            (search,) = tuple(generate_search())
+        finally:
+            is_tuple_finished.set()
+    assert id(parameter) in search.result()

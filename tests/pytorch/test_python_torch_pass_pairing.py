@@ -1,24 +1,35 @@
-"""The training passes of a parallelized model stay paired if its processes' steps differ."""
+"""The passes of a parallelized model in training stay paired, or raise on all processes."""
 
 import contextlib
+import os
+import random
 import threading
-from unittest import mock
 
 import pytest
 
 import hulmesh
 from python_support import wait_until
-from torch_support import torch
+from torch_support import spawn_ranks, torch
 from transformers_support import (
     assert_expert_gradients_are_plain,
+    assert_logits_are_close,
     compute_logits,
     create_model,
+    create_models,
+    create_scaled_model,
+    generate_tokens,
     get_plain_experts,
+    list_expert_parameters,
     make_prompt,
+    make_row,
+    parallelize_rank,
     run_backward,
     run_model_ranks,
     start_model_cluster,
+    transformers,
 )
+
+LOCATIONS = ["caller", "model", "first_layer", "second_layer", "experts", "head", "backward"]
 
 
 def raise_memory_error(*arguments):
@@ -32,6 +43,10 @@ def raise_in_backward(module, arguments, output):
 def inject_error(model, location):
     """Returns the handle of a hook that raises MemoryError."""
     layers = model.model.layers
+    if location is None:
+        return contextlib.nullcontext()
+    if location == "caller":
+        raise MemoryError
     if location == "backward":
         return layers[1].register_forward_hook(raise_in_backward)
     modules = {
@@ -51,295 +66,201 @@ def create_plain_gradients():
     return plain
 
 
-@pytest.mark.parametrize(
-    ("location", "has_barrier"),
-    [
-        pytest.param("first_layer", True, marks=pytest.mark.xfail(strict=True, reason="CN63")),
-        *((each, True) for each in ("second_layer", "experts", "head")),
-        *((each, False) for each in ("second_layer", "head", "backward")),
-    ],
-)
-def test_exception_of_one_process_fails_one_pass_on_all(location, has_barrier):
-    def check_rank(rank, model, barrier):
-        barrier()
-        with (
-            inject_error(model, location) if rank == 1 else contextlib.nullcontext(),
-            pytest.raises(MemoryError if rank == 1 else peer_error_type) as error,
-        ):
-            run_backward(model, rank + 2)
-        if has_barrier:
-            barrier()
-        if location == "backward":
-            model.zero_grad()
-        run_backward(model, rank)
-        del error  # Its traceback has referenced the failed pass until here.
-        assert_expert_gradients_are_plain(model, plain)
+@pytest.mark.parametrize("seed", range(4))
+def test_iterations_commit_on_all_processes_or_on_none(seed):  # CN63
+    """Rank 2 has no expert. Odd seeds have a barrier between the iterations. Seeds above 1 call
+    `forward` as PEFT does, and their first pass has no gradients."""
 
-    peer_error_type = hulmesh.TokensRefused if location == "experts" else hulmesh.StepFailed
-    plain = create_plain_gradients()
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank, timeout=15)
-
-
-def test_exception_between_the_two_passes_of_an_iteration_shifts_no_iteration():
-    def run_iteration(model, rank, has_error=False):
-        with torch.no_grad():
-            model(make_prompt(rank))
-        if has_error:
-            raise MemoryError
-        model.zero_grad()
-        run_backward(model, rank)
-
-    def check_rank(rank, model, barrier):
-        with pytest.raises(MemoryError if rank == 1 else hulmesh.StepFailed):
-            run_iteration(model, rank + 2, has_error=rank == 1)
-        with pytest.raises(hulmesh.StepFailed):
-            run_iteration(model, rank + 4)
-        run_iteration(model, rank)
-        assert_expert_gradients_are_plain(model, plain)
-
-    plain = create_plain_gradients()
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank, lockstep=True)
-
-
-def run_ranks_until_assertion(cluster, check_rank, models=None, **options):
-    """Like `run_model_ranks`, for a rank that may fail an assertion while others wait in a step.
-    Raises that assertion, and not the errors that the others get when the rank disconnects."""
-
-    def record_assertion(*arguments):
-        try:
-            return check_rank(*arguments)
-        except AssertionError as error:
-            assertion_errors.append(error)
-            raise
-
-    assertion_errors = []
-    try:
-        return run_model_ranks(cluster, record_assertion, models, **options)
-    finally:
-        if assertion_errors:
-            raise assertion_errors[0]
-
-
-def run_training_loop(
-    errors, passes="F", has_barrier=False, prepare_model=None, allowed_failures=None, **options
-):
-    """Runs two ranks that skip the batch of a failed iteration, and returns the indexes of those
-    iterations for each rank. Asserts that the last iteration has the experts' right gradients.
-
-    `passes` has an F for each forward pass with gradients, and an N for each without. `errors` maps
-    (rank, iteration, pass) to a location of `inject_error`, or to "caller" for before the call.
-    A failed iteration outside `allowed_failures` ends the test before the next timeout.
-    """
-
-    def run_iteration(model, rank, iteration):
-        model.train().zero_grad()
+    def run_passes(model, rank, index, location, faulty_pass):
         loss = 0
-        for index, kind in enumerate(passes):
-            prompt = make_prompt(rank + 2 * iteration + index)
-            location = errors.get((rank, iteration, index))
-            if location == "caller":
-                raise MemoryError
+        for pass_index in range(2):
+            prompt = make_prompt(rank + index % 4 + pass_index)
             with (
-                inject_error(model, location) if location else contextlib.nullcontext(),
-                torch.set_grad_enabled(kind == "F"),
+                inject_error(model, location if pass_index == faulty_pass else None),
+                torch.set_grad_enabled(seed < 2 or pass_index == 1),
             ):
-                term = model(prompt, labels=prompt, use_cache=False).loss
-            loss = loss + term
+                call_model = model if seed < 2 else model.forward
+                loss = loss + call_model(prompt, labels=prompt, use_cache=False).loss
         loss.backward()
 
-    def check_rank(rank, model, barrier):
-        barrier()
-        if prepare_model is not None:
-            prepare_model(model)
-        failed_iterations = []
-        for iteration in range(last_iteration + 1):
-            try:
-                run_iteration(model, rank, iteration)
-            except (MemoryError, hulmesh.StepFailed):
-                assert iteration != last_iteration
-                assert allowed_failures is None or iteration in allowed_failures
-                failed_iterations.append(iteration)
-            if has_barrier:
-                barrier()
-        barrier()
-        assert_expert_gradients_are_plain(model, plain)
-        return failed_iterations
-
-    plain, last_iteration = create_model(), max((key[1] for key in errors), default=0) + 2
-    for rank in range(2):
-        with mock.patch.object(plain, "zero_grad"):
-            run_iteration(plain, rank, last_iteration)
-    with start_model_cluster() as cluster:
-        return run_ranks_until_assertion(cluster, check_rank, timeout=15, **options)
-
-
-def assert_iterations_fail(expected, errors, passes="F", **options):
-    assert run_training_loop(errors, passes, allowed_failures=expected, **options) == [expected] * 2
-
-
-def run_evaluation(model):
-    for index in range(3):
-        compute_logits(model, index)
-
-
-expect_unpaired_passes = pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN63")
-
-
-@expect_unpaired_passes
-@pytest.mark.parametrize("location", ["model", "first_layer"])
-def test_skipped_batch_after_an_exception_before_the_first_layer_shifts_no_iteration(location):
-    assert_iterations_fail([0], {(1, 0, 0): location})
-
-
-@expect_unpaired_passes
-@pytest.mark.parametrize("has_barrier", [False, True])
-@pytest.mark.parametrize("earlier_location", ["first_layer", "second_layer"])
-def test_second_exception_before_the_first_layer_fails_its_own_iteration(
-    earlier_location, has_barrier
-):
-    errors = {(1, 0, 0): earlier_location, (1, 1, 0): "first_layer"}
-    assert_iterations_fail([0, 1], errors, has_barrier=has_barrier)
-
-
-def test_exception_of_all_processes_before_the_first_layer_fails_no_further_iteration():
-    errors = {(rank, 0, 0): "first_layer" for rank in range(2)}
-    assert_iterations_fail([0], errors)
-
-
-def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iteration():
-    def enable_checkpoints(model):
-        model.gradient_checkpointing_enable({"use_reentrant": True})
-
-    errors = {(1, 0, 0): "second_layer"}
-    assert_iterations_fail([0], errors, prepare_model=enable_checkpoints)
-
-
-@pytest.mark.parametrize(
-    ("errors", "passes", "expected"),
-    [
-        ({(1, 1, 0): "head"}, "F", [1]),
-        ({(1, 0, 0): "head", (0, 1, 0): "head"}, "F", [0, 1]),
-        ({(1, 1, 1): "caller"}, "NF", [1, 2]),
-    ],
-)
-def test_exception_after_a_lockstep_evaluation_shifts_no_iteration(errors, passes, expected):
-    assert_iterations_fail(expected, errors, passes, prepare_model=run_evaluation, lockstep=True)
-
-
-@expect_unpaired_passes
-@pytest.mark.parametrize(
-    ("iteration", "index", "location"),
-    [(0, 0, "head"), (1, 0, "head"), (1, 1, "first_layer"), (1, 1, "caller")],
-)
-def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
-    iteration, index, location
-):
-    errors = {(1, iteration, index): location}
-    assert_iterations_fail([iteration], errors, "FF", has_barrier=True)
-
-
-@expect_unpaired_passes
-@pytest.mark.parametrize("location", ["first_layer", "head"])
-def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(location):
-    def bypass_hooks(model):
-        """PEFT calls `forward`."""
-        model._call_impl = model.forward
-
-    errors = {(1, 1, 0): location}
-    assert_iterations_fail([1], errors, "FF", has_barrier=True, prepare_model=bypass_hooks)
-
-
-@pytest.mark.parametrize(
-    "errors",
-    [
-        {(1, 1, 0): "head"},
-        {(1, 1, 1): "caller"},
-        pytest.param({(1, 1, 1): "first_layer"}, marks=expect_unpaired_passes),
-        pytest.param({(1, 1, 0): "caller"}, marks=expect_unpaired_passes),
-        pytest.param({(1, 1, 0): "head", (1, 2, 0): "head"}, marks=expect_unpaired_passes),
-    ],
-)
-def test_processes_with_two_passes_skip_the_same_iterations(errors):
-    failures = run_training_loop(errors, "FF")
-    assert failures[0] == failures[1]
-
-
-def make_invalid_call(model):
-    with pytest.raises(IndexError):
-        model(torch.tensor([[model.config.vocab_size]]))
-
-
-@pytest.mark.parametrize("error_counts", [(0, 1), (0, 1, 0), (1, 0, 1), (2, 1, 0), (1, 3, 2)])
-def test_process_that_repeats_a_call_alone_shifts_no_iteration(error_counts):
-    def check_rank(rank, model, barrier):
-        for _ in range(2):
-            barrier()
+    def run_loop(rank, model, barrier, faults):
+        gradients = {}
+        for index in range(iteration_count):
+            location, faulty_pass = faults.get((rank, index), (None, None))
+            if location == "omitted":
+                continue
             model.train().zero_grad()
-            for _ in range(error_counts[rank]):
-                make_invalid_call(model)
+            with contextlib.suppress(MemoryError, hulmesh.IterationFailed):
+                with model.expert_parallelism.run_iteration(index):
+                    run_passes(model, rank, index, location, faulty_pass)
+                gradients[index] = [
+                    each.grad for each in model.parameters() if each.grad is not None
+                ]
+            if seed % 2:
+                barrier()
+        return gradients
+
+    def check_rank(rank, model, barrier):
+        actual = run_loop(rank, model, barrier, faults)
+        expected = run_loop(rank, model, barrier, {})
+        for index, gradients in actual.items():
+            assert all(torch.equal(*pair) for pair in zip(gradients, expected[index], strict=True))
+        return sorted(actual)
+
+    generator, iteration_count, faults = random.Random(seed), 16, {}
+    locations = [each for each in LOCATIONS if seed < 2 or each != "model"]
+    locations += [] if seed % 2 else ["omitted"]
+    for location in locations + generator.sample(locations, 3):
+        rank = generator.randrange(2 if location == "experts" else 3)
+        faulty_pass = 1 if location == "backward" else generator.randrange(2)
+        faults[rank, generator.randrange(iteration_count - 1)] = (location, faulty_pass)
+    with start_model_cluster(3, make_row(range(4), range(4, 8), [])) as cluster:
+        results = run_model_ranks(cluster, check_rank, create_models(3))
+    assert results == [sorted(set(range(iteration_count)) - {index for _, index in faults})] * 3
+
+
+@pytest.mark.parametrize("has_barrier", [False, True])
+@pytest.mark.parametrize("location", LOCATIONS[1:])
+def test_exception_outside_of_an_iteration_fails_later_passes_on_all(location, has_barrier):  # CN63
+    def check_rank(rank, model, barrier):
+        barrier()
+        for index in range(3):
+            with (
+                pytest.raises((hulmesh.Error, MemoryError)) as error,
+                inject_error(model, location if (rank, index) == (1, 0) else None),
+            ):
+                run_backward(model, rank + index)
+            # No hook sees an exception of the backward pass, so the others wait for the next pass.
+            if has_barrier and (index > 1 or location != "backward"):
+                barrier()
+        error.match(r"run_iteration\(index\)")
+        model.zero_grad()
+        with model.expert_parallelism.run_iteration(3):
             run_backward(model, rank)
-            barrier()
-            assert_expert_gradients_are_plain(model, plain)
-        expected = compute_logits(model.eval(), rank)
-        for _ in range(error_counts[rank]):
-            make_invalid_call(model)
-        assert torch.equal(compute_logits(model, rank), expected)
-
-    plain, models = create_model(), [create_model() for _ in error_counts]
-    for rank in range(len(models)):
-        run_backward(plain, rank)
-    with start_model_cluster(len(models), [*range(8), *[-1] * (len(models) - 2)]) as cluster:
-        run_model_ranks(cluster, check_rank, models, lockstep=True)
-
-
-@pytest.mark.parametrize(("rank_count", "late_rank"), [(2, 0), (3, 2), (2, 1)])
-def test_late_process_fails_the_pass_that_one_process_has_repeated(rank_count, late_rank):
-    def check_rank(rank, model, barrier):
-        barrier()
-        if rank == 1:
-            make_invalid_call(model.train())
-        if rank == late_rank:
-            assert has_failed.wait(100)
-        failed_iterations = []
-        for iteration in range(2):
-            try:
-                run_backward(model, rank)
-            except hulmesh.StepFailed:
-                failed_iterations.append(iteration)
-                has_failed.set()
-        return failed_iterations
-
-    models, has_failed = [create_model() for _ in range(rank_count)], threading.Event()
-    with start_model_cluster(rank_count, [*range(8), *[-1] * (rank_count - 2)]) as cluster:
-        assert run_model_ranks(cluster, check_rank, models, timeout=15) == [[0]] * rank_count
-
-
-def test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all():
-    def check_rank(rank, model, barrier):
-        def choose_experts(module, arguments):
-            ids = torch.tensor([0, 1] if rank == 0 else [6, 7])
-            return arguments[0], ids.expand_as(arguments[1]), arguments[2]
-
-        def wait_for_failure(*arguments):
-            wait_until(lambda: cluster.get_status()["failed_step_count"] >= 2)
-
-        experts = get_plain_experts(model, 0)
-        barrier()
-        with contextlib.ExitStack() as hooks, pytest.raises(hulmesh.StepFailed):
-            hooks.enter_context(experts.register_forward_pre_hook(choose_experts))
-            if rank == 2:
-                hooks.enter_context(experts.act_fn.register_forward_pre_hook(wait_for_failure))
-            run_backward(model, rank + 3)
-        barrier()
-        run_backward(model, rank)
         assert_expert_gradients_are_plain(model, plain)
 
     plain = create_plain_gradients()
-    run_backward(plain, 2)
-    with start_model_cluster(3, [*range(8), -1]) as cluster:
-        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], timeout=15)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_exception_that_is_caught_within_an_iteration_fails_it():
+    def check_rank(rank, model, barrier):
+        with (
+            pytest.raises(hulmesh.Error),
+            model.expert_parallelism.run_iteration(0),
+            contextlib.suppress(MemoryError),
+            inject_error(model, "head" if rank == 1 else None),
+        ):
+            compute_logits(model)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_batch_that_one_process_skips_outside_of_an_iteration_raises_at_the_end():
+    def check_rank(rank, model, barrier):
+        for _ in range(2):
+            run_backward(model, rank)
+        if rank == 0:
+            with pytest.raises(hulmesh.Error, match="only some processes have begun a training"):
+                run_backward(model, rank)
+        model.expert_parallelism.close()
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_process_that_is_late_for_the_first_pass_shifts_no_batch():
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 0:
+            with pytest.raises(hulmesh.IterationFailed):
+                run_backward(model, rank)
+        barrier()
+        with pytest.raises(hulmesh.Error, match="run_iteration"):
+            run_backward(model, rank)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=10)
+
+
+@pytest.mark.parametrize("is_joined", [True, False], ids=["join_passes", "exit"])
+def test_uneven_evaluation_follows_a_late_manual_update(is_joined):  # CN61
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        model.eval().zero_grad()
+        if rank == 1:
+            assert not is_evaluated.wait(2)
+        for weights in model.expert_parallelism.get_expert_parameters().values():
+            weights["down_proj"].data[1:-1] *= -2
+        parallelism = model.expert_parallelism
+        with parallelism.join_passes() if is_joined else parallelism:
+            if rank == 0:
+                assert_logits_are_close(compute_logits(model), expected)
+                is_evaluated.set()
+            if is_joined or rank == 0:
+                generate_tokens(model, rank)
+        if is_joined:
+            run_backward(model, rank)
+
+    expected, is_evaluated = compute_logits(create_scaled_model(-2)), threading.Event()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+        assert cluster.get_status()["failed_step_count"] == 0
+
+
+@pytest.mark.parametrize("is_peer_training", [True, False])
+def test_uneven_evaluation_without_a_join_names_it(is_peer_training):
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        if rank == 0 or is_peer_training:
+            with pytest.raises(hulmesh.Error, match=r"join_passes\(\)"):
+                compute_logits(model.eval()) if rank == 0 else run_backward(model, rank)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=10)
+
+
+@pytest.mark.parametrize("flags", [[False], [True], [False, True]])
+def test_restarted_process_cannot_join_those_that_train(flags):  # CN113
+    """`flags` has the `requires_grad` of rank 1's experts in each pass."""
+
+    def check_rank(rank, model, barrier):
+        for flag in flags:
+            for parameter in list_expert_parameters(model):
+                parameter.requires_grad_(flag and rank == 1)
+            run_backward(model, rank)
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.close(wait=False)
+            with pytest.raises(hulmesh.Error, match="restart all processes from a saved state"):
+                parallelize_rank(restarted, cluster, 1, timeout=3)
+
+    def check_next_launch(rank, model, barrier):
+        assert_logits_are_close(compute_logits(model), expected)
+
+    restarted, expected = create_model(), compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+        run_model_ranks(cluster, check_next_launch)
+
+
+def test_worker_with_the_initial_experts_serves_no_process_that_trains():
+    def check_rank(rank, model, barrier):
+        model_id = model.expert_parallelism._experts.weights.version.model_id
+        run_backward(model, rank)
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.close(wait=False)
+        barrier()
+        if rank == 0:
+            options = {"expert_fn": lambda layer, expert, rows: rows, "model_id": model_id}
+            with cluster.connect([1], **options), pytest.raises(hulmesh.TokensRefused):
+                compute_logits(model.eval())
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
 
 
 def select_expert(model, rank):
@@ -355,7 +276,7 @@ def assert_selected_gradient_is_plain(parameter, plain, pass_count=1):
 
 
 @pytest.mark.parametrize("has_checkpoints", [False, True])
-def test_selected_expert_costs_one_failed_step_in_all_passes(has_checkpoints):
+def test_selected_expert_costs_no_failed_step(has_checkpoints):
     def check_rank(rank, model, barrier):
         if has_checkpoints:
             model.gradient_checkpointing_enable({"use_reentrant": False})
@@ -368,102 +289,154 @@ def test_selected_expert_costs_one_failed_step_in_all_passes(has_checkpoints):
     plain = create_plain_gradients()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
-        assert cluster.get_status()["failed_step_count"] == 1
+        assert cluster.get_status()["failed_step_count"] == 0
 
 
-def restart_last_machine(cluster, rank, model, barrier):
-    """Rank 2 misses a pass, and then joins the job."""
-    barrier()
-    if rank == 2:
-        cluster.inject_fault("kill", machine=2)
-    else:
-        compute_logits(model, rank)
-    barrier()
-    if rank == 2:
-        cluster.inject_fault("restart", machine=2)
-        wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
-    barrier()
-
-
-@pytest.mark.parametrize(
-    ("fault", "fault_attempt"),
-    [
-        ("late", 1),
-        *(pytest.param("exception", each, marks=expect_unpaired_passes) for each in range(2)),
-    ],
-)
-def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_attempt):
+@pytest.mark.parametrize("use_reentrant", [False, True])
+def test_checkpointed_pass_has_the_plain_gradients_after_an_evaluation(use_reentrant):
     def check_rank(rank, model, barrier):
-        restart_last_machine(cluster, rank, model, barrier)
-        for attempt in range(4):
-            own_fault = fault if (rank, attempt) == (1, fault_attempt) else None
-            if own_fault == "late":
-                assert has_joiner_failed.wait(60)
-            model.zero_grad()
-            try:
-                with contextlib.ExitStack() as hooks:
-                    if own_fault == "exception":
-                        hooks.enter_context(inject_error(model, "first_layer"))
-                    run_backward(model, rank)
-            except (MemoryError, hulmesh.Error):
-                assert attempt < 3
-            if (rank, attempt) == (2, fault_attempt):
-                has_joiner_failed.set()
-            barrier()
-        assert_expert_gradients_are_plain(model, plain)
-
-    plain, has_joiner_failed = create_plain_gradients(), threading.Event()
-    run_backward(plain, 2)
-    models = [create_model() for _ in range(3)]
-    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
-        run_ranks_until_assertion(cluster, check_rank, models, lockstep=True, timeout=15)
-
-
-def test_process_repeats_a_call_alone_in_the_first_pass_after_a_join():
-    def check_rank(rank, model, barrier):
-        restart_last_machine(cluster, rank, model, barrier)
-        with pytest.raises(hulmesh.StepFailed) as failure:
-            run_backward(model, rank)
-        assert failure.value.reason == hulmesh.FailureReason.JOIN
-        barrier()
-        if rank == 1:
-            make_invalid_call(model)
-        run_backward(model, rank)
+        model.gradient_checkpointing_enable({"use_reentrant": use_reentrant})
+        loss = model.train()(make_prompt(rank), labels=make_prompt(rank)).loss
+        compute_logits(model)
+        loss.backward()
         assert_expert_gradients_are_plain(model, plain)
 
     plain = create_plain_gradients()
-    run_backward(plain, 2)
-    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
-        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], lockstep=True)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
 
 
-@pytest.mark.parametrize("has_exception", [False, True])
-def test_selected_expert_trains_in_the_first_pass_after_a_join(has_exception):
-    def check_rank(rank, model, barrier):
-        parameter = select_expert(model, rank)
-        restart_last_machine(cluster, rank, model, barrier)
-        if has_exception and rank == 1:
-            with inject_error(model, "first_layer"), pytest.raises(MemoryError):
+def test_training_resumes_after_the_restart_of_a_machine():
+    def try_iteration(model, rank):
+        model.zero_grad()
+        with contextlib.suppress(hulmesh.Error):
+            with model.expert_parallelism.run_iteration(1):
                 run_backward(model, rank)
-        with pytest.raises(hulmesh.StepFailed) as failure:
-            run_backward(model, rank)
-        assert failure.value.reason == hulmesh.FailureReason.JOIN
-        barrier()
+            return True
+
+    def check_rank(rank, model, barrier):
         run_backward(model, rank)
-        assert_selected_gradient_is_plain(parameter, plain)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+        else:
+            assert not try_iteration(model, rank)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("restart", machine=2)
+            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
+        barrier()
+        wait_until(lambda: try_iteration(model, rank))
+        assert_expert_gradients_are_plain(model, plain)
 
     plain = create_plain_gradients()
+    run_backward(plain, 2)
     with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
-        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], lockstep=True)
+        run_model_ranks(cluster, check_rank, create_models(3))
 
 
-def test_head_trains_with_replicas_after_a_pass_that_only_one_process_has_recorded():
+@pytest.mark.parametrize("location", ["second_layer", "experts"])
+def test_exception_within_the_layers_fails_one_lockstep_pass_on_all(location):
     def check_rank(rank, model, barrier):
-        with torch.set_grad_enabled(rank == 0):
-            model(make_prompt(rank))
-        model.requires_grad_(False).lm_head.requires_grad_(True)
-        run_backward(model, rank)
-        assert model.lm_head.weight.grad.any()
+        expected = compute_logits(model, rank)
+        with (
+            pytest.raises(MemoryError if rank == 1 else hulmesh.Error),
+            inject_error(model, location if rank == 1 else None),
+        ):
+            compute_logits(model, rank)
+        barrier()
+        assert torch.equal(compute_logits(model, rank), expected)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
+
+
+def test_process_that_repeats_a_lockstep_call_alone_fails_no_pass():
+    def check_rank(rank, model, barrier):
+        expected = compute_logits(model, rank)
+        for _ in range(2 * rank):
+            with pytest.raises(IndexError):
+                model(torch.tensor([[model.config.vocab_size]]))
+        assert torch.equal(compute_logits(model, rank), expected)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
+
+
+def test_backward_through_an_expert_with_replicas_raises():
+    def check_rank(rank, model, barrier):
+        with pytest.raises(hulmesh.Error, match="expert 0 has 2 replicas"):
+            run_backward(model, rank)
+        with pytest.raises(hulmesh.Error, match="expert 0 has 2 replicas"):
+            model.expert_parallelism.begin_training()
 
     with start_model_cluster(row=[*range(8)] * 2) as cluster:
-        run_model_ranks(cluster, check_rank, lockstep=True)
+        run_model_ranks(cluster, check_rank)
+
+
+def run_ddp_rank(rank, state_dir):
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(create_model(), state_dir).train()
+    wrapper, committed = torch.nn.parallel.DistributedDataParallel(model, bucket_cap_mb=0.01), []
+    shared = [each for name, each in model.named_parameters() if ".local_experts." not in name]
+    with model.expert_parallelism as parallelism:
+        for index, location in enumerate([None, "caller", None, "second_layer", "backward", None]):
+            model.zero_grad()
+            with contextlib.suppress(MemoryError, hulmesh.IterationFailed):
+                with (
+                    parallelism.run_iteration(index),
+                    wrapper.no_sync(),
+                    inject_error(model, location if rank == 1 else None),
+                ):
+                    wrapper(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+                for parameter in shared:
+                    torch.distributed.all_reduce(parameter.grad)
+                committed.append(index)
+    assert committed == [0, 2, 5]
+
+
+def test_ddp_without_synchronization_in_the_block_resumes_after_failed_iterations():
+    with start_model_cluster() as cluster:
+        spawn_ranks(2, run_ddp_rank, cluster.state_dir)
+
+
+def run_trainer_rank(rank, state_dir, output_directory):
+    from hulmesh.transformers import parallelize
+
+    os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2")
+    os.environ.update(MASTER_ADDR="127.0.0.1")
+    model = parallelize(create_model(), state_dir)
+    original = [each.detach().clone() for each in list_expert_parameters(model)]
+    prompts = torch.randint(100, (10, 8), generator=torch.Generator().manual_seed(0))
+    dataset = [{"input_ids": each, "labels": each} for each in prompts]
+    arguments = transformers.TrainingArguments(
+        output_directory,
+        use_cpu=True,
+        ddp_backend="gloo",
+        save_strategy="no",
+        max_grad_norm=0,
+        per_device_train_batch_size=2,
+        gradient_accumulation_steps=2,
+        num_train_epochs=4,
+        learning_rate=3e-3,
+        eval_strategy="epoch",
+        report_to=[],
+        disable_tqdm=True,
+    )
+    with model.expert_parallelism:
+        trainer = transformers.Trainer(
+            model, arguments, train_dataset=dataset, eval_dataset=dataset
+        )
+        initial_loss = create_model()(prompts, labels=prompts).loss
+        trainer.train()
+        assert isinstance(trainer.model_wrapped, torch.nn.parallel.DistributedDataParallel)
+        assert trainer.evaluate()["eval_loss"] < initial_loss - 1
+        pairs = zip(original, list_expert_parameters(model), strict=True)
+        assert all(0 < (new - old).norm() < 0.5 * old.norm() for old, new in pairs)
+
+
+def test_trainer_with_ddp_trains_the_experts(tmp_path):
+    pytest.importorskip("accelerate")
+    with start_model_cluster() as cluster:
+        spawn_ranks(2, run_trainer_rank, cluster.state_dir, tmp_path)

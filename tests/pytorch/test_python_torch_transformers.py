@@ -1,6 +1,5 @@
 """Parallelized Transformers models with random weights against the plain ones."""
 
-import logging
 import os
 import subprocess
 import sys
@@ -103,9 +102,8 @@ def check_killed_worker(rank):
     if rank == 0:
         parallelism = model.expert_parallelism
         torch.distributed.barrier()
-        for weights in parallelism.get_expert_parameters().values():
-            weights.clear()  # The next expert call raises, and its log record ends the process.
-        logging.getLogger("hulmesh").addFilter(lambda record: os._exit(0))
+        for layer in model.model.layers:
+            layer.mlp.experts.act_fn.register_forward_pre_hook(lambda *arguments: os._exit(0))
         parallelism.close()
         raise AssertionError("no expert of rank 0 was called")
     torch.distributed.barrier()

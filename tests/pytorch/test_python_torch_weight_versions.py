@@ -1,37 +1,55 @@
-"""A forward pass of a parallelized model uses one version of the experts' weights."""
+"""A pass of a parallelized model uses one version of the experts, and updates are atomic."""
 
-import math
+import json
+import multiprocessing
+import os
+import signal
+import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 import hulmesh
-from torch_support import run_thread_ranks, torch
+from python_support import wait_for_member_count, wait_until
+from torch_support import run_thread_ranks, spawn_ranks, torch
 from transformers_support import (
+    EXPERT_NAME,
     assert_logits_are_close,
     compute_logits,
     create_model,
-    get_plain_experts,
-    list_expert_parameters,
-    make_prompt,
+    create_models,
+    create_scaled_model,
+    generate_tokens,
+    make_row,
     parallelize_rank,
-    run_backward,
     run_model_ranks,
+    scale_experts,
     start_model_cluster,
 )
 
+REPLICATED_ROW = make_row(range(4), range(4, 8), range(8))
 
-@pytest.mark.parametrize("rows", [slice(None, 32), slice(32, None)], ids=["gate", "up"])
-def test_models_that_differ_in_one_projection_serve_no_sum_together(rows):
+
+@pytest.fixture(scope="module")
+def scaled_logits():
+    return compute_logits(create_scaled_model(-2))
+
+
+@pytest.mark.parametrize(
+    "index", [np.s_[:, :32], np.s_[:, 32:], np.s_[5, 17, 9]], ids=["gate", "up", "one_value"]
+)
+def test_models_that_differ_in_one_projection_serve_no_sum_together(index):
     def check_rank(rank, model, barrier):
         barrier()
         with pytest.raises(hulmesh.StepFailed, match="model_id"):
             compute_logits(model)
 
-    models = [create_model(), create_model()]
-    models[1].model.layers[1].mlp.experts.gate_up_proj.data[:, rows] *= -1
+    models = create_models(2)
+    models[1].model.layers[1].mlp.experts.gate_up_proj.data[index] *= -1
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, models)
 
@@ -45,25 +63,6 @@ def test_model_and_its_directory_have_the_same_id(tmp_path, model_type):
     expected = compute_logits(create_model(model_type))
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, [create_model(model_type), tmp_path])
-
-
-def test_process_with_the_initial_experts_does_not_serve_beside_trained_ones():
-    def check_rank(rank, model, barrier):
-        run_backward(model, rank)
-        torch.optim.SGD(list_expert_parameters(model), lr=1).step()
-        barrier()
-        if rank == 1:
-            model.expert_parallelism.close(wait=False)
-            with pytest.raises(hulmesh.Error, match=r"ranks \[0\] have trained the experts"):
-                parallelize_rank(create_model(), cluster, 1, timeout=3)
-
-    def check_next_launch(rank, model, barrier):
-        assert_logits_are_close(compute_logits(model), expected)
-
-    expected = compute_logits(create_model())
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
-        run_model_ranks(cluster, check_next_launch)
 
 
 def test_second_launch_of_a_model_is_rejected_and_does_not_join_the_first():
@@ -84,264 +83,228 @@ def test_second_launch_of_a_model_is_rejected_and_does_not_join_the_first():
         assert cluster.get_status()["failed_step_count"] == 0
 
 
-def update_with_two_optimizers(model, delay):
-    optimizers = [torch.optim.SGD(model.lm_head.parameters(), lr=0)]
-    optimizers.append(torch.optim.SGD(list_expert_parameters(model), lr=3))
-    for optimizer in optimizers:
-        optimizer.step()
-        delay()
+def run_launch(rank, state_dir, output_directory):
+    from hulmesh.transformers import parallelize
+
+    with parallelize(create_model(), state_dir).expert_parallelism:
+        torch.distributed.barrier()
+        command = [Path(hulmesh.__file__).parent / "bin/hulmesh", "status", "--json"]
+        status = json.loads(subprocess.check_output([*command, "--state-dir", state_dir]))
+        (job,) = (each for each in status["jobs"] if each["ranks"] == [0, 1])
+        assert not job["awaited_ranks"]
+        (output_directory / job["model_id"]).touch()
+        torch.distributed.barrier()
 
 
-def update_without_optimizer(model, delay):
-    delay()
-    for parameter in list_expert_parameters(model):
-        if parameter.grad is not None:
-            parameter.data -= 3 * parameter.grad
-    model.zero_grad(set_to_none=False)
-
-
-def update_with_zero_gradients(model, delay):
-    """As in a process whose experts have received no rows. Weight decay changes them."""
-    optimizer = torch.optim.AdamW(list_expert_parameters(model), lr=1, weight_decay=2)
-    optimizer.zero_grad(set_to_none=False)
-    delay()
-    optimizer.step()
-
-
-def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
-    from hulmesh._updates import collect_optimized_ids
-
-    is_searching, is_tuple_finished = threading.Event(), threading.Event()
-
-    class BlockingGroups(list):
-        def __iter__(self):
-            is_searching.set()
-            is_tuple_finished.wait(60)
-            return super().__iter__()
-
-    def generate_search():
-        yield pool.submit(collect_optimized_ids)
-        assert is_searching.wait(60)
-
-    parameter = torch.nn.UninitializedParameter()
-    optimizer = torch.optim.AdamW([parameter])
-    optimizer.param_groups = BlockingGroups(optimizer.param_groups)
-    with ThreadPoolExecutor(1) as pool:
-        try:
-            (search,) = tuple(generate_search())
-        finally:
-            is_tuple_finished.set()
-    assert id(parameter) in search.result()
-
-
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
-@pytest.mark.parametrize("clears_gradients", [False, True])
-def test_evaluation_waits_for_the_copy_of_master_weights(clears_gradients, dtype, monkeypatch):
-    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
-
-    def check_rank(rank, model, barrier):
-        parameters = list_expert_parameters(model)
-        pairs = [(each, each.detach().to(dtype, copy=True)) for each in parameters]
-        optimizer = torch.optim.SGD([master for _, master in pairs], lr=3)
-        run_backward(model, rank)
-        for parameter, master in pairs:
-            master.grad = None if parameter.grad is None else parameter.grad.to(dtype)
-        if clears_gradients:
-            model.zero_grad()
-        optimizer.step()
-        barrier()
-        time.sleep(2 * rank)
-        for parameter, master in pairs:
-            parameter.data.copy_(master)
-        actual = compute_logits(model.eval())
-        barrier()
-        assert_logits_are_close(actual, compute_logits(model))
-
+def test_each_launch_with_a_process_group_has_its_own_job(tmp_path):  # JB12
     with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
+        for _ in range(2):
+            spawn_ranks(2, run_launch, cluster.state_dir, tmp_path)
+    assert len(list(tmp_path.iterdir())) == 2
 
 
-def test_evaluation_waits_for_a_manual_update_after_the_step_of_another_optimizer(monkeypatch):
-    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
-
-    def check_rank(rank, model, barrier):
-        run_backward(model, rank)
-        torch.optim.SGD(model.lm_head.parameters(), lr=0).step()
-        barrier()
-        update_without_optimizer(model, lambda: time.sleep(2 * rank))
-        actual = compute_logits(model.eval())
-        barrier()
-        assert_logits_are_close(actual, compute_logits(model))
-
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
-
-
-@pytest.mark.parametrize(
-    "update_model",
-    [
-        update_with_two_optimizers,
-        update_without_optimizer,
-        update_with_zero_gradients,
-    ],
-)
-def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, monkeypatch):
-    # Only the update ends the wait before half of the step's timeout.
-    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
-
-    def wait_for_evaluation():
-        has_optimizers.set()
-        is_evaluating.wait(60)
-        time.sleep(1)
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("assign", [False, True])
+def test_evaluation_uses_the_restored_experts_of_all_processes(scaled_logits, assign, is_wrapped):
+    """CN83."""
 
     def check_rank(rank, model, barrier):
-        run_backward(model, rank)
-        update_model(model, wait_for_evaluation if rank == 1 else lambda: None)
-        if rank == 1:  # It stays in training mode.
-            has_optimizers.set()
-            barrier()
-            update = model.expert_parallelism._update
-            assert update._waited_seconds < update._timeout
-            return
-        has_optimizers.wait(60)  # The ranks are threads, so each sees the other's optimizer steps.
-        is_evaluating.set()
-        actual = compute_logits(model.eval())
-        barrier()
-        assert_logits_are_close(actual, compute_logits(model))
-
-    is_evaluating, has_optimizers = threading.Event(), threading.Event()
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
-
-
-def test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode():
-    def check_rank(rank, model, barrier):
-        model.train().requires_grad_(False).model.layers[2].requires_grad_(True)
-        model.model.layers[:2].eval()
-        optimizer = torch.optim.SGD(list_expert_parameters(model), lr=30)
-        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+        module = torch.nn.ModuleDict({"module": model}) if is_wrapped else model
+        state = {key: value.clone() for key, value in module.state_dict().items()}
+        for key in (each for each in state if each.endswith("down_proj")):
+            state[key][1:-1] *= -2
         if rank == 1:
-            is_evaluating.wait(60)
-            time.sleep(2)
-        optimizer.step()
-        is_evaluating.set()
-        actual = compute_logits(model.eval())
-        barrier()
-        assert torch.equal(actual, compute_logits(model))
-
-    is_evaluating = threading.Event()
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
-
-
-@pytest.mark.parametrize("kind", ["manual_update", "head_update", "autograd_grad", "accumulation"])
-def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kind):
-    def check_rank(rank, model, barrier):
-        prompt, parameters = make_prompt(rank), list_expert_parameters(model)
-        if kind == "head_update":
-            parameters = model.lm_head.parameters()
-        optimizer = None if kind == "manual_update" else torch.optim.SGD(parameters, lr=0)
-        loss = model.train()(prompt, labels=prompt).loss
-        if kind == "autograd_grad":
-            torch.autograd.grad(loss, model.get_input_embeddings().weight)
-        else:
-            loss.backward()
-        if kind == "head_update":
-            optimizer.step()
-        barrier()
-        if rank == 0:
-            assert_logits_are_close(compute_logits(model.eval()), expected)
-        if kind == "accumulation":
-            run_backward(model, rank)
-            optimizer.step()
-        barrier()
-        update = model.expert_parallelism._update
-        assert update._waited_seconds < update._timeout
-
-    expected = compute_logits(create_model())
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
-
-
-def test_evaluation_is_refused_while_an_optimizer_step_is_overdue():
-    def check_rank(rank, model, barrier):
-        optimizer = torch.optim.SGD(list_expert_parameters(model), lr=3)
-        run_backward(model, rank)
-        if rank == 0:
-            optimizer.step()
-            for _ in range(2):
-                with pytest.raises(hulmesh.TokensRefused):
-                    compute_logits(model.eval())
-        barrier()
-        if rank == 1:
-            optimizer.step()
-        barrier()
-        return compute_logits(model.eval())
-
-    with start_model_cluster() as cluster:
-        assert_logits_are_close(*run_model_ranks(cluster, check_rank, timeout=30))
-
-
-@pytest.mark.xfail(strict=True, reason="a late manual update cannot be told from none (CN61)")
-def test_evaluation_without_a_barrier_waits_for_a_late_manual_update():
-    def check_rank(rank, model, barrier):
-        run_backward(model, rank)
-        update_without_optimizer(model, lambda: rank == 0 or is_evaluated.wait(45))
-        actual = compute_logits(model.eval())
+            assert not is_evaluated.wait(2)
+        module.load_state_dict(state, assign=assign)
+        for key in (each for each in state if "local_experts" in each):
+            state[key].zero_()
+        assert_logits_are_close(compute_logits(model), scaled_logits)
         is_evaluated.set()
-        barrier()
-        assert_logits_are_close(actual, compute_logits(model))
 
     is_evaluated = threading.Event()
     with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank, timeout=120)
+        run_model_ranks(cluster, check_rank, model_id="restored")
 
 
-@pytest.mark.parametrize(
-    "has_barrier", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="CN83"))]
-)
-def test_evaluation_uses_the_restored_experts_of_all_processes(has_barrier):
+def test_restore_names_its_upgrade_step_if_a_process_without_experts_omits_the_update():
     def check_rank(rank, model, barrier):
-        if rank == 1 and not has_barrier:
-            barrier()
-        for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
-            weights["down_proj"].data.copy_(get_plain_experts(saved, layer).down_proj[expert])
-        if has_barrier:
-            barrier()
-        logits = compute_logits(model)
-        if rank == 0 and not has_barrier:
-            barrier()
-        return logits
-
-    saved = create_model().requires_grad_(False)
-    for layer in range(3):
-        get_plain_experts(saved, layer).down_proj.neg_()
-    with start_model_cluster() as cluster:
-        for logits in run_model_ranks(cluster, check_rank, model_id="restored"):
-            assert_logits_are_close(logits, compute_logits(saved))
-
-
-def test_evaluation_between_micro_batches_does_not_block_frozen_layers_in_evaluation_mode():
-    def run_micro_batch(rank, model):
-        model.train()
-        for layer in model.model.layers[:-1]:
-            layer.eval()
-        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
-
-    def check_rank(rank, model, barrier):
-        model.requires_grad_(False).model.layers[-1].requires_grad_(True)
-        parameters = [each for each in list_expert_parameters(model) if each.requires_grad]
-        optimizer = torch.optim.SGD(parameters, lr=1)
-        run_micro_batch(rank, model)
         barrier()
         if rank == 0:
-            assert_logits_are_close(compute_logits(model.eval()), expected)
-        else:
-            time.sleep(2)  # The evaluation waits for this rank's update meanwhile.
-        run_micro_batch(rank, model)
+            with pytest.raises(hulmesh.IterationFailed, match=r"must enter update_experts\(\)"):
+                model.load_state_dict(model.state_dict())
         barrier()
-        optimizer.step()
+        with model.expert_parallelism.update_experts():
+            model.load_state_dict(model.state_dict())
 
-    expected = compute_logits(create_model())
+    with start_model_cluster(row=make_row(range(8), [])) as cluster:
+        run_model_ranks(cluster, check_rank, timeout=10)
+
+
+@pytest.mark.parametrize("fault", ["exception", "different_replicas", "missed_replica"])
+def test_failed_update_changes_nothing(scaled_logits, tmp_path, fault):
+    def check_rank(rank, model, barrier):
+        expected, has_exception = compute_logits(model), (rank, fault) == (1, "exception")
+        with (
+            pytest.raises(MemoryError if has_exception else hulmesh.IterationFailed),
+            model.expert_parallelism.update_experts(),
+        ):
+            if rank == 0 or fault != "missed_replica":
+                model.get_parameter(EXPERT_NAME).data.fill_(rank if "different" in fault else 1)
+            if has_exception:
+                raise MemoryError
+        assert torch.equal(compute_logits(model), expected)
+        barrier()
+        assert not list(tmp_path.iterdir())
+        scale_experts(model, -2)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+
+    with start_model_cluster(2, make_row(range(8), range(8))) as cluster:
+        run_model_ranks(cluster, check_rank, version_directory=tmp_path)
+
+
+@pytest.mark.parametrize("lockstep", [False, True])
+def test_passes_within_an_update_have_the_old_version(scaled_logits, lockstep):
+    def check_rank(rank, model, barrier):
+        expected = compute_logits(model)
+        with model.expert_parallelism.update_experts():
+            scale_experts(model, -2)
+            barrier()
+            assert torch.equal(compute_logits(model), expected)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+        with model.expert_parallelism.join_passes():
+            generate_tokens(model, rank)
+
     with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank)
+        run_model_ranks(cluster, check_rank, lockstep=lockstep)
+        assert cluster.get_status()["failed_step_count"] == 0
+
+
+def test_pass_that_spans_the_update_of_another_thread_raises():
+    def check_rank(rank, model, barrier):
+        def update_model(*arguments):
+            pool.submit(scale_experts, model, -2).result()
+
+        model.model.layers[1].register_forward_pre_hook(update_model)
+        with pytest.raises(hulmesh.Error, match="during this pass"):
+            compute_logits(model)
+
+    with start_model_cluster(1) as cluster, ThreadPoolExecutor() as pool:
+        run_model_ranks(cluster, check_rank, create_models(1))
+
+
+def test_version_directory_has_the_current_version_and_the_files_from_before_the_launch(
+    scaled_logits, tmp_path
+):
+    def list_versions():
+        return {each.stem.partition("-")[0] for each in tmp_path.glob("*.json")}
+
+    def check_first_launch(rank, model, barrier):
+        for factor in (2, -1):
+            scale_experts(model, factor)
+        return model.expert_parallelism.get_version()
+
+    def check_second_launch(rank, model, barrier):
+        assert model.expert_parallelism.get_version() == version
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+        for factor in (2, -0.25):
+            scale_experts(model, factor)
+        assert_logits_are_close(compute_logits(model), initial_logits)
+
+    initial_logits = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        (version,) = set(run_model_ranks(cluster, check_first_launch, version_directory=tmp_path))
+        paths = set(tmp_path.iterdir())
+        assert list_versions() == {version} and len(paths) == 3 * 8 + 1
+        run_model_ranks(cluster, check_second_launch, version_directory=tmp_path, version=version)
+        assert paths <= set(tmp_path.iterdir()) and len(list(tmp_path.glob("*.safetensors"))) == 24
+        for seed, options, message in [
+            (0, {"version": version}, "needs a version_directory"),
+            (
+                0,
+                {"version": "absent", "version_directory": tmp_path},
+                f"has the versions.*{version}",
+            ),
+            (1, {"version": version, "version_directory": tmp_path}, "is no update of"),
+            (0, {"dtype": torch.int8}, "dtype=torch.int8"),
+        ]:
+            with pytest.raises(hulmesh.InvalidArgument, match=message):
+                parallelize_rank(create_model(seed=seed), cluster, 0, **options)
+
+
+def test_restarted_process_needs_the_version_of_the_others(scaled_logits, tmp_path):
+    def check_rank(rank, model, barrier):
+        scale_experts(model, -2)
+        barrier()
+        if rank == 0:
+            return barrier()
+        version = model.expert_parallelism.get_version()
+        model.expert_parallelism.close(wait=False)
+        model = parallelize_rank(restarted[0], cluster, 1)
+        with pytest.raises(hulmesh.StepFailed, match="model_id"):
+            compute_logits(model)
+        model.expert_parallelism.close(wait=False)
+        options = {"version_directory": tmp_path, "version": version}
+        model = parallelize_rank(restarted[1], cluster, 1, **options)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+        model.expert_parallelism.close(wait=False)
+        return barrier()
+
+    restarted = create_models(2)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, version_directory=tmp_path)
+
+
+def test_process_that_missed_an_update_serves_no_term(scaled_logits):
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 0:
+            cluster.inject_fault("kill", machine=2)
+            wait_for_member_count(cluster, 2)
+        barrier()
+        if rank != 2:
+            scale_experts(model, -2)
+            expected = compute_logits(model)
+        barrier()
+        if rank == 0:
+            cluster.inject_fault("restart", machine=2)
+            wait_for_member_count(cluster, 3)
+            wait_until(lambda: cluster.get_status()["absent_workers"] == [])
+            assert all(torch.equal(compute_logits(model), expected) for _ in range(20))
+            assert_logits_are_close(expected, scaled_logits)
+
+    with start_model_cluster(3, REPLICATED_ROW) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(3))
+
+
+def run_killed_rank(rank, cluster_directory, stage, barrier, results):
+    cluster = SimpleNamespace(state_dir=cluster_directory)
+    model = parallelize_rank(create_model(), cluster, rank, 3)
+    parallelism = model.expert_parallelism
+    barrier.wait()
+    if rank == 2:
+        setattr(parallelism._state, stage, lambda *_: os.kill(os.getpid(), signal.SIGKILL))
+    try:
+        scale_experts(model, factor := -2)
+    except hulmesh.Error:
+        factor = 1
+    assert_logits_are_close(compute_logits(model), compute_logits(create_scaled_model(factor)))
+    results.put((factor, parallelism.get_version()))
+    parallelism.close()
+
+
+@pytest.mark.parametrize("stage", ["_prepare_version", "_commit_version"])
+def test_survivors_of_a_process_that_is_killed_in_an_update_have_one_version(stage):
+    context = multiprocessing.get_context("spawn")
+    results = context.SimpleQueue()
+    with start_model_cluster(3, REPLICATED_ROW) as cluster:
+        arguments = (cluster.state_dir, stage, context.Barrier(3, timeout=200), results)
+        processes = [
+            context.Process(target=run_killed_rank, args=(rank, *arguments)) for rank in range(3)
+        ]
+        for process in processes:
+            process.start()
+        for process in processes:
+            process.join(300)
+            process.kill()
+    assert [each.exitcode for each in processes] == [0, 0, -signal.SIGKILL]
+    assert results.get() == results.get()

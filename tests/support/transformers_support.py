@@ -1,15 +1,18 @@
 """Small Transformers models with random weights, and ranks that parallelize them."""
 
+import contextlib
 from types import SimpleNamespace
 
 import pytest
 
-from python_support import start_small_cluster
+import hulmesh
+from python_support import start_small_cluster, wait_until
 from torch_support import run_thread_ranks, torch
 
 transformers = pytest.importorskip("transformers")
 
 EXPERT_COUNT = 8
+EXPERT_NAME = "model.layers.0.mlp.experts.local_experts.0.down_proj"
 COMMON_SETTINGS = {
     "vocab_size": 100,
     "hidden_size": 64,
@@ -94,6 +97,53 @@ def assert_expert_gradients_are_plain(model, plain, names=("gate_up_proj", "down
             assert (expected - actual).norm() <= 2**-5 * expected.norm()
 
 
+def scale_experts(model, factor):
+    """Spares the first and last rows, which the model id of version 0.4.0 sampled."""
+    with model.expert_parallelism.update_experts():
+        for weights in model.expert_parallelism.get_expert_parameters().values():
+            weights["down_proj"].data[1:-1] *= factor
+
+
+def create_scaled_model(factor):
+    plain = create_model()
+    for layer in range(3):
+        get_plain_experts(plain, layer).down_proj.data[:, 1:-1] *= factor
+    return plain
+
+
+def wait_for_logits(model):
+    def try_logits():
+        with contextlib.suppress(hulmesh.Error):
+            return [compute_logits(model)]
+
+    return wait_until(try_logits)[0]
+
+
+def make_row(*rank_experts):
+    """Returns a placement with EXPERT_COUNT slots for each rank."""
+    return [each for ids in rank_experts for each in [*ids, *[-1] * EXPERT_COUNT][:EXPERT_COUNT]]
+
+
+def apply_row(cluster, row, **options):
+    with hulmesh.connect(cluster.state_dir) as operator:
+        operator.apply_placement([row], **options)
+
+
+def create_models(count):
+    return [create_model() for _ in range(count)]
+
+
+def define_checkpoint_fixture():
+    """Returns a fixture named `checkpoint`: the directory of `create_model()`."""
+
+    @pytest.fixture(name="checkpoint")
+    def save_checkpoint(tmp_path):
+        create_model().save_pretrained(tmp_path / "checkpoint")
+        return tmp_path / "checkpoint"
+
+    return save_checkpoint
+
+
 def start_model_cluster(machine_count=2, row=range(EXPERT_COUNT), **flags):
     flags |= {"experts": EXPERT_COUNT, "top_k": 2, "layers": 3, "expert_mode": "client"}
     return start_small_cluster(f"{machine_count}x1x1", placement=[row], allow_faults=True, **flags)
@@ -109,7 +159,7 @@ def parallelize_rank(model, cluster, rank, rank_count=2, **options):
 
 def run_model_ranks(cluster, check_rank, models=None, **options):
     """Returns `check_rank(rank, model, barrier)` of one thread for each of `models`."""
-    models = models or [create_model(), create_model()]
+    models = models or create_models(2)
 
     def run_rank(rank, comm):
         model = parallelize_rank(models[rank], cluster, rank, len(models), **options)

@@ -31,21 +31,15 @@ _MAX_CHECK_INTERVAL = 30  # Of the status, while the final step waits.
 _RECONNECT_TIMEOUT = 5
 # How long the processes of a finished job may take to disconnect.
 _DISCONNECT_TIMEOUT = 30
-# How long an available process may take to connect a marker for a prepared placement.
-_MARKER_TIMEOUT = 20
 # How long a process that has finished serves its experts to the others.
-_FINISH_TIMEOUT = 30 * 24 * 3600
+FINISH_TIMEOUT = 30 * 24 * 3600
 _FINISH_LABEL = 2**63  # The status reports no step with this label as stuck.
-_TRAINED_SUFFIX = " after training"
+TRAINING_SUFFIX = " in training"  # Of the model id of a training job.
 _PERMANENT_FAILURES = (
     FailureReason.MISMATCH,
     FailureReason.MODEL_MISMATCH,
     FailureReason.NO_CAPACITY,
 )
-
-
-def get_trained_model_id(model_id: str) -> str:
-    return model_id + _TRAINED_SUFFIX
 
 
 def connect_with_retries(
@@ -72,86 +66,71 @@ def read_slot_arrays(client: Client) -> list[Any]:
     return [np.reshape(row, (client.settings.machine_count, -1)) for row in client.get_placement()]
 
 
+def read_rank_experts(client: Client, rank: int, timeout: float) -> list[list[int]]:
+    """Returns one list for each row of the placement. Outlasts an outage of `timeout` seconds."""
+    return list_rank_experts(call_with_retries(lambda: read_slot_arrays(client), timeout), rank)
+
+
+def list_rank_experts(slot_arrays: list[Any], rank: int) -> list[list[int]]:
+    return [slots[rank][slots[rank] >= 0].tolist() for slots in slot_arrays]
+
+
 class PeerProcesses:
-    """The processes of the ranks in [0, `size`) other than `rank`, as the status shows them."""
+    """The processes of the ranks in [0, `size`) other than `rank`, as the status shows them.
+
+    The model ids of their workers begin with `model_id`, and `job_id` is that of their common job.
+    """
 
     def __init__(
-        self, state_dir: Path, rank: int, size: int, model_id: str, timeout: float
+        self, state_dir: Path, rank: int, size: int, model_id: str, job_id: str, timeout: float
     ) -> None:
         self._state_dir = state_dir
         self._world = list(range(size))
         self._ranks = set(self._world) - {rank}
         self._model_id = model_id
+        self._job_id = job_id
         self._timeout = timeout
         self._connect_deadline = float("inf")
-        self._marker_deadline: float | None = None  # For the reconnection of a trained process.
 
-    def has_trained_process(self) -> bool:
-        """Returns False while the cluster does not serve."""
-        return any(self.read_marker_values(_TRAINED_SUFFIX).values())
-
-    def reject_trained_processes(self, timeout: float = _DISCONNECT_TIMEOUT) -> None:
-        """Raises if a process that stays connected for `timeout` seconds has trained the experts of
-        this model id."""
-        deadline = time.monotonic() + min(self._timeout, timeout)
-        while ranks := self._find_trained_ranks():
+    def reject_training_processes(self) -> None:
+        """Raises if processes that train this model stay connected, since none can join them."""
+        deadline = time.monotonic() + min(self._timeout, _DISCONNECT_TIMEOUT)
+        while True:
+            jobs = self._wait_for_status(time.monotonic() + self._timeout)["jobs"]
+            ranks = {
+                rank
+                for job in jobs
+                if job["model_id"] == self._model_id + TRAINING_SUFFIX
+                for rank in set(job["ranks"]) - {*job["lost_ranks"], *job["awaited_ranks"]}
+            }
+            if not ranks:
+                return
             if time.monotonic() > deadline:
                 raise Error(
-                    f"the processes of ranks {sorted(ranks)} have trained the experts of model_id="
-                    f"{self._model_id!r}, and this one has the initial ones; restart all of them"
+                    f"the processes of ranks {sorted(ranks)} are training model_id="
+                    f"{self._model_id!r}; restart all processes from a saved state"
                 )
             time.sleep(_RETURN_POLL_SECONDS)
 
-    def wait_for_workers(self) -> dict[str, Any]:
-        """Returns the status when each expert of the current placement has a worker."""
+    def wait_for_workers(self) -> None:
+        """Returns when each expert of the current placement has a worker."""
         self._connect_deadline = time.monotonic() + self._timeout
         while (status := self._wait_for_status(self._connect_deadline))["unhosted_experts"]:
             # The status also lists the experts that other models lack.
-            has_other_model = any(job["model_id"] != self._model_id for job in status["jobs"])
+            has_other_model = not all(map(self._has_model, status["jobs"]))
             if has_other_model and self._hosts_all_experts(status):
                 break
             if time.monotonic() > self._connect_deadline:
                 absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
                 raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
             time.sleep(_WORKER_POLL_SECONDS)
-        return status
-
-    def collect_marker_values(self, suffix: str) -> dict[int, str]:
-        """Waits until each available process has a client whose model id continues with `suffix`,
-        and returns the remainders of those ids by rank."""
-        deadline = time.monotonic() + _MARKER_TIMEOUT
-        while True:
-            status = self._wait_for_status(deadline)
-            values = self._find_marker_values(status, suffix)
-            ranks = values.keys() - set(status["absent_workers"])
-            late_ranks = {rank for rank in ranks if not values[rank]}
-            if not late_ranks:
-                return {rank: values[rank][-1] for rank in ranks}
-            if time.monotonic() > deadline:
-                raise Error(
-                    f"the processes of ranks {sorted(late_ranks)} have not connected a client"
-                    f"{suffix}within {_MARKER_TIMEOUT} s"
-                )
-            time.sleep(_WORKER_POLL_SECONDS)
-
-    def read_marker_values(self, suffix: str) -> dict[int, list[str]]:
-        """Like `collect_marker_values`, but does not wait. Has a list for each connected process,
-        or none while the cluster does not serve."""
-        status = self._try_read_status()
-        return {} if status is None else self._find_marker_values(status, suffix)
-
-    def find_unavailable_ranks(self) -> set[int]:
-        """Returns all peers while the cluster does not serve."""
-        if (status := self._try_read_status()) is None:
-            return set(self._ranks)
-        return self._ranks & {*status["absent_workers"], *status["dead_machines"]}
 
     def wait_until_finished(self, client: Client) -> None:
         """Takes a step of `client`, which has all ranks, until those that it loses are dead."""
         while self._ranks:
             # A step that times out loses the ranks that have never connected.
             has_overdue_rank = self._has_overdue_rank()
-            timeout = _RECONNECT_TIMEOUT if has_overdue_rank else _FINISH_TIMEOUT
+            timeout = _RECONNECT_TIMEOUT if has_overdue_rank else FINISH_TIMEOUT
             step = client.submit({}, timeout=timeout, label=_FINISH_LABEL)
             unfinished_ranks = self._ranks
             try:
@@ -172,16 +151,9 @@ class PeerProcesses:
             if not self._wait_for_live_rank(unfinished_ranks):
                 return
 
-    def _find_marker_values(self, status: dict[str, Any], suffix: str) -> dict[int, list[str]]:
-        prefix, ranks = self._model_id + suffix, self._ranks - set(status["dead_machines"])
-        values: dict[int, list[str]] = {}
-        for job in status["jobs"]:
-            for rank in ranks.intersection(job["ranks"]) - set(job["lost_ranks"]):
-                if job["model_id"].startswith(prefix):
-                    values.setdefault(rank, []).append(job["model_id"][len(prefix) :])
-                elif job["model_id"] == self._model_id:
-                    values.setdefault(rank, [])
-        return values
+    def _has_model(self, job: dict[str, Any]) -> bool:
+        """Accepts any version and any launch."""
+        return f"{job['model_id']}@".startswith(f"{self._model_id}@")
 
     def _hosts_all_experts(self, status: dict[str, Any]) -> bool:
         """Returns whether each expert has an available worker on one of the job's ranks."""
@@ -197,29 +169,6 @@ class PeerProcesses:
                 for row in observer.get_placement()
             )
         return False
-
-    def _find_trained_ranks(self) -> set[int]:
-        """A process's worker can reconnect before its marker, so this waits for a lost marker."""
-        trained_id = get_trained_model_id(self._model_id)
-        while True:
-            status = self._wait_for_status(time.monotonic() + self._timeout)
-            jobs = [job for job in status["jobs"] if job["model_id"] == trained_id]
-            ranks = {rank for job in jobs for rank in set(job["ranks"]) - set(job["lost_ranks"])}
-            if ranks or not any(self._has_earlier_worker(status, job) for job in jobs):
-                return ranks
-            self._marker_deadline = self._marker_deadline or time.monotonic() + _RECONNECT_TIMEOUT
-            if time.monotonic() > self._marker_deadline:
-                return set()
-            time.sleep(_RETURN_POLL_SECONDS)
-
-    def _has_earlier_worker(self, status: dict[str, Any], marker: dict[str, Any]) -> bool:
-        """A worker with a higher job id than `marker` belongs to a later process."""
-        return any(
-            (job["model_id"], job["ranks"]) == (self._model_id, marker["ranks"])
-            and job["job"] < marker["job"]
-            and not job["lost_ranks"]
-            for job in status["jobs"]
-        )
 
     def _wait_for_step(self, step: PendingStep) -> bool:
         """Returns whether `step` has ended before the status is due for a check."""
@@ -257,9 +206,7 @@ class PeerProcesses:
         """The status lists no absent worker for a machine without experts."""
         if rank in status["absent_workers"]:
             return False
-        if any(
-            (job["model_id"], job["ranks"]) == (self._model_id, [rank]) for job in status["jobs"]
-        ):
+        if any(self._has_model(job) and job["ranks"] == [rank] for job in status["jobs"]):
             return True
         rows = self._try_read_slots()
         return rows is None or any((row[rank] >= 0).any() for row in rows)
@@ -275,7 +222,7 @@ class PeerProcesses:
     def _list_jobs(self, status: dict[str, Any] | None) -> list[dict[str, Any]]:
         jobs = [] if status is None else status["jobs"]
         return [
-            job for job in jobs if (job["model_id"], job["ranks"]) == (self._model_id, self._world)
+            job for job in jobs if (job["model_id"], job["ranks"]) == (self._job_id, self._world)
         ]
 
     def _wait_for_status(self, deadline: float) -> dict[str, Any]:

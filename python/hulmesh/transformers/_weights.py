@@ -1,10 +1,10 @@
 """Reads the weights of single experts from a safetensors checkpoint or a loaded model."""
 
-import hashlib
 import json
 import os
 import re
 import weakref
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
@@ -16,6 +16,7 @@ from transformers.core_model_loading import WeightRenaming
 
 from hulmesh.errors import Error, InvalidArgument
 
+ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
 # By the names of the experts module's parameters, without their first axis.
 ExpertWeights: TypeAlias = dict[str, torch.Tensor]
 
@@ -27,6 +28,39 @@ _PART_NAMES: dict[str, list[tuple[str, ...]]] = {
     "down_proj": [("down_proj",), ("w2",)],
 }
 _EXPERT_KEY_PATTERN = r"\.experts\."
+_INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # By size.
+
+
+def format_key(key: ExpertKey) -> str:
+    return f"expert {key[1]} of MoE layer {key[0]}"
+
+
+def has_equal_bits(first: torch.Tensor, second: torch.Tensor) -> bool:
+    integer_dtype = _INTEGER_DTYPES[first.element_size()]
+    return torch.equal(first.view(integer_dtype), second.view(integer_dtype))
+
+
+def synchronize_devices(tensors: Iterable[torch.Tensor]) -> None:
+    """Waits for all streams of the GPUs of `tensors`."""
+    for device in {each.device for each in tensors if each.is_cuda}:
+        torch.cuda.synchronize(device)
+
+
+def copy_weights(weights: ExpertWeights, template: torch.Tensor | None = None) -> ExpertWeights:
+    """Returns contiguous copies, with the dtype and device of `template` if there is one. They
+    include the pending writes of all streams, and any stream can read them."""
+    synchronize_devices(weights.values())
+    with torch.inference_mode(False):  # Inference tensors could not be trained.
+        copies = {
+            name: each.detach().to(
+                each if template is None else template,
+                copy=True,
+                memory_format=torch.contiguous_format,
+            )
+            for name, each in weights.items()
+        }
+    synchronize_devices(copies.values())
+    return copies
 
 
 def find_experts_modules(model: torch.nn.Module) -> dict[str, Any]:
@@ -68,8 +102,8 @@ def restore_expert_weights(module: Any, parameters: dict[str, torch.Tensor]) -> 
         setattr(module, name, parameter)
 
 
-def load_model_without_experts(checkpoint: str | os.PathLike[str]) -> Any:
-    """Returns the BF16 causal language model of a directory. Reads no routed expert."""
+def load_model_without_experts(checkpoint: str | os.PathLike[str], dtype: torch.dtype) -> Any:
+    """Returns the causal language model of a directory. Reads no routed expert."""
     config = transformers.AutoConfig.from_pretrained(checkpoint, local_files_only=True)
     if getattr(config, "quantization_config", None) is not None:
         raise InvalidArgument(f"checkpoint={checkpoint} is quantized; convert it to bfloat16")
@@ -86,30 +120,26 @@ def load_model_without_experts(checkpoint: str | os.PathLike[str]) -> Any:
     # Transformers selects weight conversions and features by the name and module of the class.
     members = {"__init__": initialize_model, "__module__": model_class.__module__}
     loader: Any = type(model_class.__name__, (model_class,), members)
-    model = loader.from_pretrained(checkpoint, dtype=torch.bfloat16, local_files_only=True)
+    model = loader.from_pretrained(checkpoint, dtype=dtype, local_files_only=True)
     model.__class__ = model_class
     return model
 
 
 class WeightSource(Protocol):
-    def read_expert(self, layer: int, expert: int) -> ExpertWeights: ...
-
-    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
-        """Returns the first and last row of each of the expert's parameters."""
+    def read_expert(self, layer: int, expert: int) -> ExpertWeights:
+        """The result may share memory with the source."""
 
 
 class ModelWeights:
     """The parameters that `remove_expert_weights` has taken from each layer."""
 
-    def __init__(self, layers: list[dict[str, torch.Tensor]]) -> None:
-        self._layers = layers
+    def __init__(self, layers: list[ExpertWeights], dtypes: list[torch.dtype]) -> None:
+        self._layers, self._dtypes = layers, dtypes
+        synchronize_devices(each for weights in layers for each in weights.values())
 
     def read_expert(self, layer: int, expert: int) -> ExpertWeights:
-        return {name: each.detach()[expert].clone() for name, each in self._layers[layer].items()}
-
-    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
-        tensors = self._layers[layer].values()
-        return [each.detach()[expert, row] for each in tensors for row in (0, -1)]
+        items = self._layers[layer].items()
+        return {name: each.detach()[expert].to(self._dtypes[layer]) for name, each in items}
 
 
 class _TensorFile:
@@ -160,10 +190,12 @@ def _open_files(directory: Path, config: Any) -> list[_TensorFile]:
 class CheckpointWeights:
     """A directory of safetensors files, with a tensor for each expert or one for all of a layer."""
 
-    def __init__(self, directory: str | os.PathLike[str], model: Any) -> None:
+    def __init__(
+        self, directory: str | os.PathLike[str], model: Any, dtypes: list[torch.dtype]
+    ) -> None:
         modules = find_experts_modules(model)
         self._directory = Path(directory)
-        self._dtype = model.dtype
+        self._dtypes = dtypes
         self._shapes = [module.expert_shapes for module in modules.values()]
         base_prefix = f"{model.base_model_prefix}."
         self._prefixes = [name.removeprefix(base_prefix) for name in modules]
@@ -187,7 +219,7 @@ class CheckpointWeights:
     def read_expert(self, layer: int, expert: int) -> ExpertWeights:
         weights = {}
         for name, shape in self._shapes[layer].items():
-            parts = self._read_parts(layer, expert, name, slice(None))
+            parts = self._read_parts(layer, expert, name)
             weights[name] = parts[0] if len(parts) == 1 else torch.cat(parts)
             if weights[name].shape != shape[1:]:
                 raise InvalidArgument(
@@ -196,33 +228,29 @@ class CheckpointWeights:
                 )
         return weights
 
-    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
-        return [
-            self._read_parts(layer, expert, name, rows)[index][0]
-            for name in self._shapes[layer]
-            for index, rows in ((0, slice(1)), (-1, slice(-1, None)))
-        ]
-
-    def _read_parts(self, layer: int, expert: int, name: str, rows: slice) -> list[torch.Tensor]:
+    def _read_parts(self, layer: int, expert: int, name: str) -> list[torch.Tensor]:
         prefix = self._prefixes[layer]
         if (prefix, name) in self._tensors:
-            return [self._read_tensor(prefix, name, (expert, rows))]
+            return [self._read_tensor(layer, name, expert)]
         for part_names in _PART_NAMES.get(name, []):
             keys = [f"{expert}.{part_name}.weight" for part_name in part_names]
             if all((prefix, key) in self._tensors for key in keys):
-                return [self._read_tensor(prefix, key, rows) for key in keys]
+                return [self._read_tensor(layer, key, slice(None)) for key in keys]
         raise InvalidArgument(f"{self._directory} has no {name} for expert {expert} of {prefix}")
 
-    def _read_tensor(self, prefix: str, name: str, index: Any) -> torch.Tensor:
-        file, key = self._tensors[prefix, name]
-        return file.read_tensor(key, index, self._dtype)
+    def _read_tensor(self, layer: int, name: str, index: Any) -> torch.Tensor:
+        file, key = self._tensors[self._prefixes[layer], name]
+        return file.read_tensor(key, index, self._dtypes[layer])
 
 
-def compute_model_id(model_type: str, source: WeightSource, shape: tuple[int, int]) -> str:
-    """Hashes a sample of each expert. `shape` has the counts of layers and experts."""
-    digest = hashlib.sha256()
-    for layer in range(shape[0]):
-        for expert in range(shape[1]):
-            rows = [each.flatten().float() for each in source.read_sample(layer, expert)]
-            digest.update(torch.cat(rows).cpu().numpy().tobytes())
-    return f"{model_type}-{digest.hexdigest()[:16]}"
+def check_equal_experts(
+    model: WeightSource, checkpoint: WeightSource, keys: list[ExpertKey]
+) -> None:
+    for key in keys:
+        stored = checkpoint.read_expert(*key)
+        for name, tensor in model.read_expert(*key).items():
+            if not has_equal_bits(tensor.cpu(), stored[name]):
+                raise InvalidArgument(
+                    f"{name} of {format_key(key)} differs between model and checkpoint; omit "
+                    "checkpoint, or save the model and pass that directory"
+                )

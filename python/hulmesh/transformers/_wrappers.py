@@ -5,173 +5,31 @@ shards of one tensor. The model no longer has the experts' original parameters, 
 them would be ignored.
 """
 
-import collections
 import copy
 import functools
 import inspect
-import itertools
 import sys
 import traceback
-import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
 import torch
 from torch._dynamo.eval_frame import skip_code
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from hulmesh._updates import list_parameter_ids
 from hulmesh.errors import InvalidArgument
-from hulmesh.transformers._weights import find_experts_modules, is_sharded
-
-
-def _reject_sharding(name: str) -> NoReturn:
-    raise InvalidArgument(
-        f"{name} belongs to an expert of this process alone, and cannot be sharded or removed; "
-        "pass the parameters of get_expert_parameters() to FSDP as ignored ones"
-    )
-
-
-class _SortedParameters(collections.UserDict[str, Any]):
-    """Iterates alphabetically, as saved optimizer states expect. `data` has the insertion order.
-    `on_access` precedes each read or assignment of a parameter, except through `data`."""
-
-    on_access: Callable[[], None] | None = None
-
-    def __getitem__(self, name: str) -> Any:
-        self._report_access()
-        return self.data[name]
-
-    def __setitem__(self, name: str, value: Any) -> None:
-        self._report_access()
-        self.data[name] = value
-
-    def __getstate__(self) -> dict[str, Any]:
-        """Omits `on_access`. A pickled tensor can share its memory with another process."""
-        self._report_access()
-        return {"data": self.data}
-
-    @torch.compiler.assume_constant_result  # The compiler calls it once, and does not trace it.
-    def _report_access(self) -> None:
-        if self.on_access is not None:
-            self.on_access()
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(sorted(self.data))
-
-
-class ExpertParameters(torch.nn.ParameterDict):
-    """The parameters of one expert. FSDP sets or deletes attributes to shard them."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.__dict__["_parameters"] = _SortedParameters()
-        _all_experts.add(self)
-
-    def get_weights(self) -> dict[str, Any]:
-        """Returns the dictionary that stores the parameters, in insertion order."""
-        return self.__dict__["_parameters"].data
-
-    def set_access_callback(self, on_access: Callable[[], None]) -> None:
-        """`on_access` precedes each access to the parameters, except through `get_weights`."""
-        self.__dict__["_parameters"].on_access = on_access
-
-    def __setattr__(self, name: str, value: Any) -> None:
-        if is_sharded(value):
-            _reject_sharding(name)
-        super().__setattr__(name, value)
-
-    def __delattr__(self, name: str) -> None:
-        if name in self._parameters:
-            _reject_sharding(name)
-        super().__delattr__(name)
-
-    def set_deepspeed_parallelism(self, *arguments: object, **options: object) -> NoReturn:
-        """DeepSpeed calls this for each module before it broadcasts the parameters of rank 0."""
-        raise InvalidArgument("DeepSpeed would take the processes' different experts for replicas")
-
-
-class _ObservedParameters(dict[str, Any]):
-    """PyTorch calls `items` for a module's own parameters before it lists those of its children."""
-
-    def __init__(self, on_traversal: Callable[[], None] = lambda: None) -> None:
-        super().__init__()
-        self._on_traversal = on_traversal
-        self.traversal_count = 0
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """Omits `on_traversal`, since no placement changes a copy."""
-        return type(self), (), None, None, iter(super().items())
-
-    def report_traversal(self) -> None:
-        if not torch.compiler.is_compiling():
-            self._on_traversal()
-            self.traversal_count += 1
-
-    def items(self) -> Any:
-        self.report_traversal()
-        return super().items()
-
-
-class LayerExperts(torch.nn.ModuleDict):
-    """A process's experts of one layer. A traversal of their parameters or modules first calls
-    `on_traversal`. `hidden_experts` are no submodules, but follow conversions such as `to`. So do
-    `dtypes`, by parameter name, which outlast the experts."""
-
-    _parameters: _ObservedParameters
-
-    def __init__(self, on_traversal: Callable[[], None]) -> None:
-        super().__init__()
-        self.__dict__["_parameters"] = _ObservedParameters(on_traversal)
-        self.hidden_experts: list[ExpertParameters] = []
-        self.dtypes: dict[str, torch.dtype] = {}
-
-    def update_dtypes(self) -> None:
-        for expert in itertools.islice(self.values(), 1):
-            assert isinstance(expert, ExpertParameters)
-            self.dtypes = {name: each.dtype for name, each in expert.get_weights().items()}
-
-    def named_modules(self, *arguments: Any, **options: Any) -> Iterator[Any]:
-        modules = super().named_modules(*arguments, **options)
-        traversal_count = self._parameters.traversal_count
-        yield from itertools.islice(modules, 1)
-        # `named_parameters` has reported its traversal when it got this module.
-        if self._parameters.traversal_count == traversal_count:
-            self._parameters.report_traversal()
-        yield from modules
-
-    def apply(self, fn: Callable[[torch.nn.Module], None]) -> Any:
-        self._parameters.report_traversal()
-        return super().apply(fn)
-
-    def _apply(self, fn: Callable[[Any], Any], recurse: bool = True) -> Any:
-        # The base class would report a second traversal of this layer.
-        self._parameters.report_traversal()
-        for expert in [*self.hidden_experts, *self.children()] if recurse else ():
-            expert._apply(fn)
-        for name, dtype in self.dtypes.items() if recurse else ():
-            self.dtypes[name] = fn(torch.empty(0, dtype=dtype, device="cpu")).dtype
-        return self
-
-    def _replicate_for_data_parallel(self) -> Any:
-        replica = super()._replicate_for_data_parallel()
-        replica._parameters = _ObservedParameters()  # The base class assigns a plain dictionary.
-        return replica
-
-
-_all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
-
-
-def _find_expert_ids() -> set[int]:
-    return {id(each) for expert in list(_all_experts) for each in expert.get_weights().values()}
+from hulmesh.transformers._expert_handles import ExpertHandle
+from hulmesh.transformers._expert_modules import find_expert_ids
+from hulmesh.transformers._stale_optimizers import list_parameter_ids
+from hulmesh.transformers._weights import find_experts_modules
 
 
 def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> None:
     """DistributedDataParallel gets its module before it broadcasts the parameters of rank 0."""
     if name != "module" or not isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
         return
-    expert_ids = _find_expert_ids()
+    expert_ids = find_expert_ids()
     for full_name, parameter in module.named_parameters():
         if id(parameter) in expert_ids:
             # Its reducer puts a dot before the name of a parameter of `module` itself.
@@ -205,7 +63,7 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
         name = "PostLocalSGDOptimizer"
     else:
         return
-    if not _find_expert_ids().isdisjoint(list_parameter_ids(optimizer)):
+    if not find_expert_ids().isdisjoint(list_parameter_ids(optimizer)):
         raise InvalidArgument(
             f"{name} would take the processes' different experts for replicas; pass the "
             "parameters of get_expert_parameters() to a separate, local optimizer"
@@ -215,7 +73,7 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
 register_optimizer_step_pre_hook(_reject_synchronizing_optimizer)
 
 
-def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
+def _check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
     """A hook of `load_state_dict`, which with `strict=False` ignores the keys that this rejects."""
     prefixes = tuple(prefix + (name and f"{name}.") for name in find_experts_modules(module))
     known_keys = {name for name, _ in module.named_buffers(prefix.removesuffix("."))}
@@ -271,8 +129,8 @@ def guard_saving(
     def check_and_save_model(*arguments: Any, **options: Any) -> Any:
         if getattr(model, "_hf_peft_config_loaded", False):  # It writes only the adapter.
             return save_model(*arguments, **options)
-        values = inspect.signature(save_model).bind(*arguments, **options).arguments
-        directory, state_dict = values["save_directory"], values.get("state_dict")
+        call = inspect.signature(save_model).bind(*arguments, **options)
+        directory, state_dict = call.arguments["save_directory"], call.arguments.get("state_dict")
         if Path(directory).resolve() in protected_paths:
             raise InvalidArgument(
                 f"save_directory={directory} has the checkpoint of this parallelized model, whose "
@@ -287,9 +145,49 @@ def guard_saving(
                 "Trainer would omit the other processes' trainable experts; give it "
                 "save_strategy='no', and save get_expert_parameters() in each process"
             )
-        return save_model(*arguments, **options)
+        entries = (model.state_dict() if state_dict is None else state_dict).items()
+        call.arguments["state_dict"] = {
+            key: each.copy_values() if isinstance(each, ExpertHandle) else each
+            for key, each in entries
+        }
+        return save_model(*call.args, **call.kwargs)
 
     model.save_pretrained = check_and_save_model
+
+
+def guard_loading(model: Any, update_experts: Callable[[], Any]) -> None:
+    """Makes `load_state_dict` of `model`, or of a wrapper, an update if it is given experts."""
+
+    def load_experts(
+        module: Any, state_dict: dict[str, Any], prefix: str, metadata: dict[str, Any], *_: object
+    ) -> None:
+        if not any(key.startswith(prefix) and ".local_experts." in key for key in state_dict):
+            return
+        with update_experts():
+            for key, handle in module.named_parameters(prefix.removesuffix(".")):
+                value = state_dict.get(key)
+                if not isinstance(handle, ExpertHandle) or not isinstance(value, torch.Tensor):
+                    continue
+                if metadata.get("assign_to_params_buffers") or value.shape != handle.shape:
+                    handle.data = value  # Rejects another shape or dtype.
+                else:
+                    handle.detach().copy_(value.detach())
+                state_dict[key] = handle  # PyTorch's copy of the dictionary. Its load is a no-op.
+
+    for module in (model, *find_experts_modules(model).values()):
+        module.register_load_state_dict_pre_hook(_check_state_dict)
+    model.register_load_state_dict_pre_hook(load_experts)
+
+
+def guard_conversion(model: Any, check_conversion: Callable[[Callable[[Any], Any]], None]) -> None:
+    """Makes `model.to` raise before it has rounded any parameter, if the experts reject it."""
+    convert_model = model._apply
+
+    def check_and_convert_model(fn: Callable[[Any], Any], recurse: bool = True) -> Any:
+        check_conversion(fn)
+        return convert_model(fn, recurse)
+
+    model._apply = check_and_convert_model
 
 
 def check_original_parameters(name: str, module: Any) -> None:

@@ -1,0 +1,86 @@
+"""Finds the processes of a launch, and starts or checks their cluster."""
+
+import atexit
+import contextlib
+import os
+import secrets
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+
+from hulmesh._cluster_directory import ClusterDirectory, start_shared_cluster
+from hulmesh._rank_group import RankGroup
+from hulmesh.errors import InvalidArgument
+
+
+def get_rank_and_size(group: Any) -> tuple[int, int]:
+    if group is not None:
+        return group.rank(), group.size()
+    return int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
+
+
+def get_cluster_flags(modules: list[Any]) -> dict[str, int]:
+    config, shape = modules[0].config, modules[0].expert_shapes["down_proj"]
+    return {
+        "experts": shape[0],
+        "top_k": getattr(config, "top_k_experts", None) or config.num_experts_per_tok,
+        "hidden": shape[2 if modules[0].is_transposed else 1],
+        "layers": len(modules),
+    }
+
+
+def get_launch_id(group: Any) -> str:
+    """Returns a random id that the processes of a process group share, or "" without one."""
+    if not (
+        torch.distributed.is_initialized() and isinstance(group, torch.distributed.ProcessGroup)
+    ):
+        return ""
+    # The first process sets it. Unlike a broadcast, this needs no GPU and waits for no process.
+    store = torch.distributed.distributed_c10d._get_default_store()
+    return store.compare_set("hulmesh/launch_id", "", secrets.token_hex(8)).decode()
+
+
+def _destroy_process_group() -> None:
+    if torch.distributed.is_initialized():
+        torch.distributed.destroy_process_group()
+
+
+def start_cluster(
+    cleanup: contextlib.ExitStack, flags: dict[str, int], group: Any, size: int, replica_count: int
+) -> Path:
+    expert_count = flags["experts"]
+    if not 1 <= replica_count <= size:
+        raise InvalidArgument(f"replicas={replica_count} is outside [1, {size} processes]")
+    if size == 1:
+        directory = ClusterDirectory()
+        cleanup.callback(directory.remove)
+        path = directory.path
+    else:
+        if group is None:
+            torch.distributed.init_process_group("gloo")
+            # torchrun's store keeps this group's addresses, so a second one cannot connect.
+            atexit.register(_destroy_process_group)
+            group = torch.distributed.group.WORLD
+        path = cleanup.enter_context(RankGroup(group, None).share_directory())
+    # Machine m has the experts of shards m, m + 1, and so on.
+    shards = np.full(size * -(-expert_count // size), -1)
+    shards[:expert_count] = np.arange(expert_count)
+    shards = shards.reshape(-1, size).T
+    row = np.hstack([np.roll(shards, -shift, axis=0) for shift in range(replica_count)])
+    start_shared_cluster(path / "state", size, row.ravel().tolist(), **flags)
+    return path / "state"
+
+
+def check_settings(settings: Any, flags: dict[str, int]) -> None:
+    actual_flags = {
+        "experts": settings.expert_count,
+        "top_k": settings.top_k,
+        "hidden": settings.hidden_size,
+        "layers": settings.layer_count,
+    }
+    for name, value in flags.items():
+        if actual_flags[name] != value:
+            flag = f"--{name.replace('_', '-')} {actual_flags[name]}"
+            raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")

@@ -1,0 +1,137 @@
+"""The initial state of a parallelized model: a worker serves immutable versions of its experts."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+from hulmesh.client import Client
+from hulmesh.errors import Error, OutcomeUnknown, RankLost, StepFailed
+from hulmesh.steps import PendingStep
+from hulmesh.transformers._group_steps import (
+    append_hint,
+    collect_digests,
+    compare_values,
+    make_label,
+    submit_layer,
+)
+from hulmesh.transformers._local_experts import LocalExperts
+from hulmesh.transformers._versions import Version
+from hulmesh.transformers._weights import ExpertKey, ExpertWeights
+
+_UPDATE_HINT = (
+    "the experts are unchanged. All processes must enter update_experts(), as load_state_dict() "
+    "does if it is given experts"
+)
+VERSION_HINT = "all processes must make this call, and a restarted one needs the others' version="
+
+
+class ServingState:
+    """`client` is the worker, and a job of its own, so no process waits for the steps of another.
+    `group` belongs to the job of all processes."""
+
+    def __init__(self, client: Client, group: Client, experts: LocalExperts) -> None:
+        self.client = client
+        self.group = group
+        self._experts = experts
+        self._candidate = experts.weights.version  # Of the latest update.
+        self._update_thread: threading.Thread | None = None
+        self._has_group_steps = False  # Since the end of the previous pass.
+        self._awaits_group_step = False  # The others are within the layers of a lockstep pass.
+
+    def close(self, wait: bool) -> None:
+        try:
+            self.group.close(wait=False)
+        finally:
+            self.client.close(wait=wait)
+
+    def submit_layer(self, layer: int, batch: Any, is_lockstep: bool) -> PendingStep:
+        if not is_lockstep:
+            return self.client.submit({self.client.ranks[0]: batch}, layer, copy=False)
+        self._has_group_steps = self._awaits_group_step = True
+        label = make_label("lockstep", self._experts.weights.version.name)
+        step = submit_layer(self.group, self._experts.run_experts, layer, batch, label)
+        self._awaits_group_step = layer < len(self._experts.modules) - 1
+        return step
+
+    def end_pass(self) -> None:
+        self.client.synchronize()
+        # Without steps, it would raise the failures of the final steps of finished processes.
+        if self._has_group_steps:
+            self._has_group_steps = self._awaits_group_step = False
+            self.group.synchronize()
+
+    def abort_pass(self, error: BaseException | None) -> None:
+        """Fails the same lockstep pass on the other processes."""
+        is_awaited, self._awaits_group_step = self._awaits_group_step, False
+        if is_awaited and not isinstance(error, StepFailed):
+            self.group.reject_step(f"a pass of rank {self.group.ranks[0]} has raised {error!r}")
+
+    @contextlib.contextmanager
+    def update_experts(self) -> Iterator[None]:
+        if self._update_thread is threading.current_thread():
+            yield
+            return
+        weights = self._experts.weights
+        with self._experts.hold_experts():
+            old_version, self._candidate = weights.version, weights.version
+            try:
+                with append_hint(_UPDATE_HINT), self.group.run_iteration(0, allow_lost_ranks=True):
+                    with append_hint(VERSION_HINT):
+                        step = compare_values(self.group, "update", old_version.name)
+                    with self._stage_writes():
+                        yield
+                    changed = self._experts.take_staged_experts()
+                    self._prepare_version(changed, step)
+            except Exception as error:
+                # The others may have committed without this rank, or without its knowledge.
+                is_lost = isinstance(error.__cause__, RankLost)
+                if not is_lost and not isinstance(error, OutcomeUnknown):
+                    weights.delete_version(self._candidate)
+                raise
+            if self._candidate.name != old_version.name:
+                self._commit_version(self._candidate, changed)
+        # No step may reach a worker of the old version. If this fails, such a step raises.
+        with contextlib.suppress(Error), self.group.run_iteration(1, allow_lost_ranks=True):
+            pass
+        weights.delete_version(old_version)
+
+    @contextlib.contextmanager
+    def _stage_writes(self) -> Iterator[None]:
+        self._experts.store.staged, self._update_thread = {}, threading.current_thread()
+        try:
+            yield
+        finally:
+            self._update_thread = None
+
+    def _prepare_version(self, changed: dict[ExpertKey, ExpertWeights], step: int) -> None:
+        """Saves `changed`, and makes `_candidate` the version on which all processes agree."""
+        experts, weights, old_version = self._experts, self._experts.weights, self._candidate
+        own_digests = {key: old_version.digests.get(key) for key in experts.store.served}
+        try:
+            for key, each in changed.items():
+                own_digests[key] = weights.save_expert(key, each, step)
+        finally:
+            self._candidate = old_version.apply_update(own_digests, step)
+        digests: dict[ExpertKey, str | None] = {}
+        for layer in range(len(experts.modules)):
+            digests.update(collect_digests(self.group, own_digests, layer))
+        # A process whose replica differs from the one that has answered gets another version.
+        self._candidate = old_version.apply_update(digests | own_digests, step)
+        if self._candidate.name != old_version.name:
+            weights.save_manifest(self._candidate)
+        with append_hint("the replicas of an expert must get equal values"):
+            compare_values(self.group, "manifest", self._candidate.name)
+
+    def _commit_version(self, version: Version, changed: dict[ExpertKey, ExpertWeights]) -> None:
+        def replace_weights() -> None:
+            self._experts.commit_version(version, changed)
+
+        try:
+            with contextlib.suppress(OutcomeUnknown):  # Steps raise until the cluster has the id.
+                self.client.set_model_id(version.model_id, replace_weights)
+        except Error as error:
+            raise Error(
+                f"only the other processes have switched to version={version.name!r}; restart this "
+                f"one with it: {error}"
+            ) from error

@@ -1,0 +1,178 @@
+"""The final state of a parallelized model: no worker, a fixed placement, and collective passes.
+
+The experts run on the caller's thread, so no pass can overlap an update of their parameters.
+"""
+
+import contextlib
+import enum
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from hulmesh._torch_support import needs_gradient
+from hulmesh.client import Client
+from hulmesh.errors import Error, StepFailed
+from hulmesh.steps import PendingStep
+from hulmesh.transformers._group_steps import (
+    append_hint,
+    make_empty_batch,
+    make_label,
+    reduce_maximum,
+    submit_layer,
+)
+from hulmesh.transformers._local_experts import LocalExperts
+from hulmesh.transformers._processes import FINISH_TIMEOUT
+
+_JOIN_HINT = (
+    "after training has begun, all processes run the same passes, except within "
+    "`with model.expert_parallelism.join_passes()`"
+)
+_RECOVERY_HINT = (
+    "to repeat or skip a batch, run each iteration within "
+    "`with model.expert_parallelism.run_iteration(index)`"
+)
+
+
+class _Activity(enum.IntEnum):
+    """What a process does when it votes."""
+
+    EXITING = 0
+    JOINING = 1
+    EVALUATING = 2
+    TRAINING = 3
+
+
+class _Vote(NamedTuple):
+    """The first step of a pass gives each process the maximum of each field."""
+
+    activity: int
+    is_not_training: int
+    has_trainable_experts: int = 0
+    recorded_layer_count: int = 0  # The upper MoE layers that the backward pass must reach.
+
+
+def describe_replicas(slot_arrays: list[Any]) -> str | None:
+    """Returns why the placement of `slot_arrays` permits no gradients, or None."""
+    for slots in slot_arrays:
+        if (counts := np.bincount(slots[slots >= 0])).max() > 1:
+            return (
+                f"expert {counts.argmax()} has {counts.max()} replicas, whose gradients would "
+                "differ; train with a placement without replicas"
+            )
+    return None
+
+
+class TrainingState:
+    """`client` belongs to the job of all processes."""
+
+    def __init__(
+        self, client: Client, experts: LocalExperts, has_peers: bool, has_failed: bool
+    ) -> None:
+        self.client = client
+        self.has_trained_experts = False  # In any process.
+        self._experts = experts
+        self._layer_count = len(experts.modules)
+        self._has_peers = has_peers
+        self._has_failed = has_failed  # The processes may be at different batches.
+        self._is_in_iteration = False
+        self._pending_activity: _Activity | None = None  # Of a pass that has not voted.
+        self._first_recorded_layer = self._layer_count
+
+    def close(self, wait: bool) -> None:
+        """With `wait`, takes part in the others' evaluation until all are closing."""
+        try:
+            with contextlib.suppress(Error):  # The other processes raise it.
+                if wait and not self._has_failed:
+                    self._take_empty_passes(_Activity.EXITING, FINISH_TIMEOUT)
+        finally:
+            self.client.close(wait=False)
+
+    def begin_pass(self, is_training: bool) -> None:
+        self._check_pairing()
+        self._pending_activity = _Activity.TRAINING if is_training else _Activity.EVALUATING
+
+    def submit_layer(self, layer: int, batch: Any) -> PendingStep:
+        """Is differentiable if gradients are enabled."""
+        rows, ids, weights = batch
+        activity, self._pending_activity = self._pending_activity, None
+        with append_hint(f"{_JOIN_HINT}; {_RECOVERY_HINT}"):
+            if activity == _Activity.TRAINING:
+                self._select_recorded_layers(layer, rows.requires_grad or weights.requires_grad)
+            elif activity is not None:
+                self._take_vote(_Vote(activity, True))
+            is_required = torch.is_grad_enabled() and layer >= self._first_recorded_layer
+            if is_required and not rows.requires_grad:
+                batch = (rows.detach().requires_grad_(), ids, weights)
+            label = make_label("layer", needs_gradient(batch))
+            return submit_layer(self.client, self._experts.run_experts, layer, batch, label)
+
+    def end_pass(self) -> None:
+        self.client.synchronize()
+
+    def abort_pass(self, error: BaseException | None) -> None:
+        """Fails the others' next step, and every later pass until the next iteration."""
+        self._has_failed, self._pending_activity = True, None
+        if self._has_peers and not self._is_in_iteration and not isinstance(error, StepFailed):
+            reason = f"a pass of rank {self.client.ranks[0]} has raised {error!r}"
+            with contextlib.suppress(Error):  # The client may be closed.
+                self.client.reject_step(reason)
+
+    @contextlib.contextmanager
+    def run_iteration(self, index: int) -> Iterator[None]:
+        if self._is_in_iteration:
+            raise Error(f"run_iteration({index}) is within another iteration")
+        self._has_failed = True
+        with self.client.run_iteration(index):
+            self._has_failed, self._is_in_iteration = False, True
+            try:
+                yield
+                self._check_pairing()
+            finally:
+                self._has_failed, self._is_in_iteration = True, False
+        self._has_failed = False
+
+    @contextlib.contextmanager
+    def join_passes(self) -> Iterator[None]:
+        try:
+            yield
+            self._check_pairing()
+            with append_hint(_JOIN_HINT):
+                self._take_empty_passes(_Activity.JOINING, None)
+        except BaseException as error:
+            self.abort_pass(error)
+            raise
+
+    def _check_pairing(self) -> None:
+        if self._has_failed and self._has_peers:
+            raise Error(
+                "an earlier pass has raised, so the processes may be at different batches; "
+                + _RECOVERY_HINT
+            )
+
+    def _take_vote(self, vote: _Vote, timeout: float | None = None) -> _Vote:
+        result = _Vote(*reduce_maximum(self.client, vote, timeout))
+        if result.activity == _Activity.TRAINING and result.is_not_training:
+            raise Error(f"only some processes have begun a training pass; {_JOIN_HINT}")
+        return result
+
+    def _select_recorded_layers(self, layer: int, has_input_gradient: bool) -> None:
+        """All processes take a layer's backward steps if one of them needs those."""
+        layers = range(self._layer_count)
+        trainable_layer = next(filter(self._experts.is_trainable, layers), len(layers))
+        count = len(layers) - (layer if has_input_gradient else trainable_layer)
+        result = self._take_vote(_Vote(_Activity.TRAINING, False, trainable_layer in layers, count))
+        self.has_trained_experts |= bool(result.has_trainable_experts)
+        self._first_recorded_layer = len(layers) - result.recorded_layer_count
+
+    def _take_empty_passes(self, activity: _Activity, timeout: float | None) -> None:
+        """Returns when no other process has a higher `activity`."""
+        batch = make_empty_batch(self.client)
+        while (result := self._take_vote(_Vote(activity, True), timeout)).activity > activity:
+            for layer in (
+                range(self._layer_count) if result.activity == _Activity.EVALUATING else ()
+            ):
+                with torch.no_grad():
+                    self.submit_layer(layer, batch).get_outputs()
+        self.client.synchronize()

@@ -1,0 +1,246 @@
+"""Identifies the weights of the experts by their digests, and stores updated ones in files."""
+
+import dataclasses
+import functools
+import hashlib
+import json
+import os
+import uuid
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self, TypeAlias
+
+import safetensors.torch
+import torch
+
+from hulmesh.errors import Error, InvalidArgument
+from hulmesh.transformers._weights import ExpertKey, ExpertWeights, WeightSource, format_key
+
+Digests: TypeAlias = dict[ExpertKey, str]  # Hexadecimal SHA-256 values.
+
+_HASHING_THREAD_COUNT = 8  # Each has one expert in memory.
+
+
+def compute_digest(weights: ExpertWeights) -> str:
+    digest = hashlib.sha256()
+    for name, tensor in sorted(weights.items()):
+        digest.update(f"{name} {tensor.dtype} {list(tensor.shape)}".encode())
+        digest.update(tensor.cpu().contiguous().view(torch.uint8).numpy())
+    return digest.hexdigest()
+
+
+def _compute_source_digests(source: WeightSource, layer_count: int, expert_count: int) -> Digests:
+    keys = [(layer, expert) for layer in range(layer_count) for expert in range(expert_count)]
+    with ThreadPoolExecutor(_HASHING_THREAD_COUNT) as pool:
+        digests = pool.map(lambda key: compute_digest(source.read_expert(*key)), keys)
+        return dict(zip(keys, digests, strict=True))
+
+
+def _hash_manifest(model_id: str, digests: Digests) -> str:
+    return hashlib.sha256(json.dumps([model_id, sorted(digests.items())]).encode()).hexdigest()[:16]
+
+
+def _verify_digest(key: ExpertKey, weights: ExpertWeights, expected: str) -> None:
+    if (actual := compute_digest(weights)) != expected:
+        raise Error(f"the file of {format_key(key)} has digest={actual}; expected {expected}")
+
+
+def _format_file_name(digest: str, step: int) -> str:
+    return f"{digest}-{step}.safetensors"
+
+
+@dataclasses.dataclass(frozen=True)
+class Version:
+    """`digests` is the manifest: it lists the experts that differ from those of `base_id`.
+
+    `step` is that of the update, and `expert_steps` has the one that wrote each expert. A file's
+    name includes it, so a process that deletes old files late cannot hit those of a later update.
+    """
+
+    base_id: str
+    digests: Digests
+    step: int = 0
+    expert_steps: dict[ExpertKey, int] = dataclasses.field(default_factory=dict)
+
+    def apply_update(self, digests: Mapping[ExpertKey, str | None], step: int) -> "Version":
+        """Returns the version in which experts have `digests`. None stands for the initial one."""
+        entries = {key: each for key, each in digests.items() if each is not None}
+        steps = {
+            key: self.expert_steps[key] if each == self.digests.get(key) else step
+            for key, each in entries.items()
+        }
+        return Version(self.base_id, entries, step, steps)
+
+    @functools.cached_property
+    def name(self) -> str:
+        return _hash_manifest(self.base_id, self.digests)
+
+    @property
+    def model_id(self) -> str:
+        return f"{self.base_id}@{self.name}" if self.digests else self.base_id
+
+    def get_file_name(self, key: ExpertKey | None = None) -> str:
+        """Returns that of the manifest without `key`."""
+        if key is None:
+            return f"{self.name}-{self.step}.json"
+        return _format_file_name(self.digests[key], self.expert_steps[key])
+
+    def list_file_names(self) -> set[str]:
+        return set(map(self.get_file_name, [None, *self.digests]))
+
+
+class VersionDirectory:
+    """Has a file for each updated expert and for each manifest."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    @classmethod
+    def create(cls, path: str | os.PathLike[str]) -> Self:
+        try:
+            Path(path).mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise InvalidArgument(f"version_directory={path} cannot be created: {error}") from None
+        return cls(Path(path).absolute())
+
+    def read_version(self, base_id: str, name: str) -> Version:
+        if name == (initial := Version(base_id, {})).name:
+            return initial
+        paths = sorted(self._path.glob("*.json"), key=lambda each: each.stat().st_mtime_ns)
+        latest_paths = {each.stem.partition("-")[0]: each for each in paths}
+        if name not in latest_paths:
+            raise InvalidArgument(
+                f"version={name!r} is absent; {self._path} has the versions {list(latest_paths)}"
+            )
+        try:
+            step, entries = json.loads(latest_paths[name].read_bytes())
+            digests = {(layer, expert): digest for layer, expert, digest, _ in entries}
+            steps = {(layer, expert): each for layer, expert, _, each in entries}
+        except (OSError, TypeError, ValueError) as error:
+            raise InvalidArgument(f"{latest_paths[name]} cannot be read: {error}") from None
+        version = Version(base_id, digests, step, steps)
+        if version.name != name:
+            raise InvalidArgument(f"version={name!r} is no update of model_id={base_id!r}")
+        return version
+
+    def read_expert(self, version: Version, key: ExpertKey) -> ExpertWeights:
+        path = self._path / version.get_file_name(key)
+        try:
+            weights = safetensors.torch.load(path.read_bytes())
+        except (OSError, safetensors.SafetensorError) as error:
+            raise Error(f"{format_key(key)} cannot be read from {path}: {error}") from None
+        _verify_digest(key, weights, version.digests[key])
+        return weights
+
+    def write_expert(self, digest: str, step: int, weights: ExpertWeights) -> None:
+        self._write_file(_format_file_name(digest, step), safetensors.torch.save(weights))
+
+    def write_manifest(self, version: Version) -> None:
+        """Also makes the names of this process's earlier files durable."""
+        entries = [(*key, each, version.expert_steps[key]) for key, each in version.digests.items()]
+        self._write_file(version.get_file_name(), json.dumps([version.step, entries]).encode())
+        descriptor = os.open(self._path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def list_file_names(self) -> set[str]:
+        return {each.name for each in self._path.iterdir()}
+
+    def delete_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            (self._path / name).unlink(missing_ok=True)
+
+    def _write_file(self, name: str, content: bytes) -> None:
+        """The hosts of an expert's replicas write the same file."""
+        temporary_path = self._path / f"{uuid.uuid4().hex}.tmp"
+        try:
+            with temporary_path.open("wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(self._path / name)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+
+class VersionedWeights:
+    """Reads and stores the experts of the current `version`.
+
+    `source` has the initial experts, or is None once a loaded model's are freed. `source_digests`
+    is empty if the caller has named the model. Files that existed at the start are never deleted.
+    """
+
+    def __init__(
+        self,
+        source: WeightSource,
+        source_digests: Digests,
+        version: Version,
+        directory: VersionDirectory | None,
+    ) -> None:
+        self.source: WeightSource | None = source
+        self.version = version
+        self._source_digests = source_digests
+        self._directory = directory
+        self._initial_file_names = directory.list_file_names() if directory else set()
+
+    def can_read(self, key: ExpertKey) -> bool:
+        return (self._directory if key in self.version.digests else self.source) is not None
+
+    def read_expert(self, key: ExpertKey) -> ExpertWeights:
+        """Verifies the digest, so a move needs no approval from the expert's previous host."""
+        if key in self.version.digests:
+            if self._directory is None:
+                raise Error(
+                    f"{format_key(key)} has been updated, and cannot move unless parallelize gets "
+                    "a version_directory"
+                )
+            return self._directory.read_expert(self.version, key)
+        if self.source is None:
+            raise Error(f"{format_key(key)} cannot move unless parallelize gets a checkpoint")
+        weights = self.source.read_expert(*key)
+        if key in self._source_digests:
+            _verify_digest(key, weights, self._source_digests[key])
+        return weights
+
+    def save_expert(self, key: ExpertKey, weights: ExpertWeights, step: int) -> str | None:
+        """Returns the manifest's entry for `weights`, or None if they are the initial ones."""
+        if (digest := compute_digest(weights)) == self._source_digests.get(key):
+            return None
+        if self._directory is not None:
+            self._directory.write_expert(digest, step, weights)
+        return digest
+
+    def save_manifest(self, version: Version) -> None:
+        if self._directory is not None and version.digests:
+            self._directory.write_manifest(version)
+
+    def delete_version(self, version: Version) -> None:
+        """Keeps the files that the current version shares."""
+        if self._directory is not None:
+            kept_names = self.version.list_file_names() | self._initial_file_names
+            self._directory.delete_files(version.list_file_names() - kept_names)
+
+
+def open_versioned_weights(
+    source: WeightSource,
+    modules: list[Any],
+    model_id: str | None,
+    directory_path: str | os.PathLike[str] | None,
+    version_name: str | None,
+) -> VersionedWeights:
+    """Takes the arguments of `parallelize`. Without `model_id`, reads all experts of `source`."""
+    if version_name is not None and directory_path is None:
+        raise InvalidArgument(f"version={version_name!r} needs a version_directory")
+    directory = None if directory_path is None else VersionDirectory.create(directory_path)
+    digests: Digests = {}
+    if not model_id:
+        expert_count = modules[0].expert_shapes["down_proj"][0]
+        digests = _compute_source_digests(source, len(modules), expert_count)
+        model_id = f"{modules[0].config.model_type}-{_hash_manifest('', digests)}"
+    version = Version(model_id, {})
+    if directory is not None and version_name is not None:
+        version = directory.read_version(model_id, version_name)
+    return VersionedWeights(source, digests, version, directory)
