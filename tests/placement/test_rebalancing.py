@@ -26,11 +26,11 @@ FLAGS = {"torus": "3x3x3", "experts": 12, "top_k": 2, "hidden": 16, "allow_fault
 SEEDS = itertools.count()
 
 
-def make_skewed_batches(client, hot_expert):
-    """Half of the tokens pick `hot_expert`."""
+def make_skewed_batches(client, hot_expert, hot_stride=2):
+    """One of `hot_stride` tokens picks `hot_expert`."""
     batches = {rank: make_batch(client.settings, 100, next(SEEDS)) for rank in client.ranks}
     for _, topk_idx, _ in batches.values():
-        topk_idx[::2, 0] = hot_expert
+        topk_idx[::hot_stride, 0] = hot_expert
     return batches
 
 
@@ -40,15 +40,15 @@ def list_hosts(client, expert, layer=0):
     return np.nonzero((slots == expert).any(axis=1))[0].tolist()
 
 
-def run_step(client, hot_expert, layer=0, expert_fn=reference.run_builtin_expert):
-    batches = make_skewed_batches(client, hot_expert)
+def run_step(client, hot_expert, layer=0, expert_fn=reference.run_builtin_expert, hot_stride=2):
+    batches = make_skewed_batches(client, hot_expert, hot_stride)
     assert_results_equal(client.exchange(batches, layer=layer), batches, layer, expert_fn)
 
 
-def serve_until_replicated(client, hot_expert, layer=0, **options):
+def serve_until_replicated(client, hot_expert, layer=0, replica_count=5, **options):
     def is_replicated():
         run_step(client, hot_expert, layer, **options)
-        return len(list_hosts(client, hot_expert, layer)) >= 5
+        return len(list_hosts(client, hot_expert, layer)) >= replica_count
 
     wait_until(is_replicated)
 
@@ -108,7 +108,10 @@ def test_new_root_replaces_the_experts_of_dead_machines_and_goes_on_rebalancing(
         wait_for_member_count(cluster, MACHINE_COUNT - len(dead_machines))
         serve_until_nothing_is_refused(client)
         with cluster.connect(set(range(MACHINE_COUNT)) - dead_machines) as survivors:
-            serve_until_replicated(survivors, hot_expert=4)
+            # With half of the tokens, 4 replicas in 24 slots are within 2% of the best placement,
+            # and may stay. With all tokens, fewer than 7 leave a load that forces another move.
+            for hot_expert in (4, 9):
+                serve_until_replicated(survivors, hot_expert, replica_count=7, hot_stride=1)
 
 
 @pytest.mark.parametrize("slot_count", [1, 2])
