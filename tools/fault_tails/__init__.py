@@ -1,0 +1,1 @@
+"""Measures how much a fault delays the steps of running jobs; see docs/benchmarking.md."""

@@ -1,0 +1,1 @@
+"""The named cases of scripts/measure; see docs/benchmarking.md."""
