@@ -27,9 +27,8 @@ def run_steps(directory: Path, label: str) -> None:
     run_hulmesh(directory, "bench", "--steps", STEP_COUNT, "--json", directory / "report.json")
     steps = json.loads((directory / "report.json").read_text())["steps"]
     status = json.loads(run_hulmesh(directory, "status", "--json"))
-    fractions = sorted({round(link["measured_fraction"], 2) for link in status["degraded_links"]})
     seconds = " ".join(f"{step['step_seconds']:.2f}" for step in steps)
-    print(f"{label}: {seconds} s; slow {status['slow_machines']} at {fractions}", flush=True)
+    print(f"{label}: {seconds} s; slow {status['slow_machines']}", flush=True)
 
 
 def measure_quota(directory: Path, machine: int, percent: float, flags: list[str]) -> None:

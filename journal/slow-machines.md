@@ -19,8 +19,8 @@ time of `/proc/thread-self/schedstat` covers that. Reports are sent only while a
 
 ## What the router sees
 
-The node adds the stalls to the busy time of its six outgoing links, at 70% of the throughput that it reached. No message or router change was needed: transit traffic must
-leave through those links. The status names a machine whose links are all degraded while their reverse directions are not.
+The node floods a capacity for all of its outgoing links, at 70% of the throughput that it reached. No router change was needed: transit traffic must leave through those links.
+At first it added the stalls to the links' busy time, which needed no message either. But then the status could not tell a slow machine from six bad cables ([NW83](bugs/NW83-slow-machine-shows-as-degraded-links.md)).
 
 Once traffic has drained, the stalls end, and nothing tells a quota from its removal without burning CPU time. So the estimate stays while
 small stalls continue and for 5 s more, and then doubles each second. The first step after a long pause is slow again.

@@ -27,6 +27,7 @@ UNSHARE = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--ki
 DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent / "build/bin/hulmesh"
 BURST_SECONDS = 0.004  # As on the emulated wire.
 SLOW_FRACTION = 0.1
+PROBE_INTERVAL_SECONDS = 5  # The longest one of a degraded link.
 
 End = tuple[int, int]  # Machine and port.
 
@@ -186,11 +187,33 @@ class NamespaceTorus:
         )
         return json.loads(path.read_text())["steps"]
 
-    def run_phase(self, step_count: int, capacities: dict[End, float]) -> dict[str, Any]:
-        """Runs steps, and relates the interfaces' counters to the ideal switch."""
-        start = self.read_sent_bytes()
+    def measure_idle_rates(self, ends: Iterable[End]) -> dict[End, float]:
+        """Returns the bytes per second of the heartbeats and probes that `ends` send."""
+        start_time, start = time.monotonic(), self.read_sent_bytes()
+        time.sleep(PROBE_INTERVAL_SECONDS)
+        seconds, end = time.monotonic() - start_time, self.read_sent_bytes()
+        return {
+            (machine, port): (end[machine, f"port{port}"] - start[machine, f"port{port}"]) / seconds
+            for machine, port in ends
+        }
+
+    def run_phase(
+        self,
+        step_count: int,
+        capacities: dict[End, float],
+        idle_rates: dict[End, float] | None = None,
+    ) -> dict[str, Any]:
+        """Runs steps, and relates the interfaces' counters to the ideal switch.
+
+        The counters also run while `bench` starts, generates and verifies. So the bytes that a link
+        sends at its entry of `idle_rates` are subtracted.
+        """
+        start_time, start = time.monotonic(), self.read_sent_bytes()
         steps = self.run_bench(step_count, "--state-dir", self.view)
+        seconds = time.monotonic() - start_time
         sent_bytes = {key: value - start[key] for key, value in self.read_sent_bytes().items()}
+        for (machine, port), rate in (idle_rates or {}).items():
+            sent_bytes[machine, f"port{port}"] -= round(rate * seconds)
         ideal_bytes = sum(step["ideal_seconds"] for step in steps) * self.options.mbit * 1e6 / 8
         ratios = {
             (machine, port): sent_bytes[machine, f"port{port}"] / capacity / ideal_bytes
@@ -239,7 +262,8 @@ def run_experiment(torus: NamespaceTorus) -> dict[str, Any]:
     for machine, port in cable:
         torus.set_rate(machine, [port], SLOW_FRACTION)
     phases["slowed"] = torus.run_phase(2, slow_capacities)
-    phases["drained"] = torus.run_phase(step_count, slow_capacities)
+    idle_rates = torus.measure_idle_rates(cable)
+    phases["drained"] = torus.run_phase(step_count, slow_capacities, idle_rates)
     measurement = torus.query_cluster("links", "measure")
     for machine, port in cable:
         torus.set_rate(machine, [port], 1)
@@ -252,6 +276,7 @@ def run_experiment(torus: NamespaceTorus) -> dict[str, Any]:
     rates = sorted(link["bits_per_second"] / 1e6 for link in measurement["links"])
     return phases | {
         "faulty_cable": [f"{machine} {DIRECTIONS[port]}" for machine, port in cable],
+        "slow_link_idle_mbit": round(8 * max(idle_rates.values()) / 1e6, 3),
         "recovery_seconds": recovery_seconds,
         "measured_mbit": {"lowest": rates[:3], "highest": rates[-1]},
         "suggested_link_rate": measurement["suggested_link_rate"],

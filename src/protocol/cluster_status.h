@@ -48,7 +48,7 @@ struct LinkStatus {
   float weight = 1;             // Cost in hops.
   std::uint64_t step_bytes = 0;
   std::uint32_t peak_queue_bytes = 0;
-  float step_fraction = 1;  // The `measured_fraction` at the commit of that step.
+  float step_fraction = 1;  // What the link and its sender's CPU allowed at that step's commit.
   HULMESH_FIELDS(link, is_live, measured_fraction, weight, step_bytes, peak_queue_bytes,
                  step_fraction)
 };
@@ -137,6 +137,7 @@ struct ClusterStatus {
   MachineSet available_workers;
   MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
   MachineSet slow_workers;    // They limit the steps, and take much longer per row than the others.
+  MachineSet slow_machines;   // A lack of CPU time limits all of their links.
   MachineSet slow_disks;      // Machines whose disks have recently delayed a step.
   std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
@@ -166,10 +167,11 @@ struct ClusterStatus {
   std::optional<PlacementWait> placement_wait;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
-                 slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
-                 recent_steps, links, expert_counts, layers, placement_changes,
-                 is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds,
-                 model_hosts, skipped_step_count, sole_holders, placement_wait)
+                 slow_machines, slow_disks, jobs, failed_step_count, token_count,
+                 refused_token_count, step_times, recent_steps, links, expert_counts, layers,
+                 placement_changes, is_loading_placement, required_hosts, cluster_id,
+                 etcd_answer_age_seconds, model_hosts, skipped_step_count, sole_holders,
+                 placement_wait)
 };
 
 }  // namespace hulmesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <vector>
@@ -48,13 +49,17 @@ struct LinkState {
   std::uint8_t slow_ports = 0;       // Bit p: it is very slow, or keeps becoming so.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
+  float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
   ComputeLoad compute_load;
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 sessions, capacities, compute_load, host, fenced_hosts)
+                 sessions, capacities, forwarding_capacity, compute_load, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
+  [[nodiscard]] float GetUsableCapacity(Port port) const {
+    return std::min(capacities[port], forwarding_capacity);
+  }
 };
 
 struct LinkStates {

@@ -48,7 +48,8 @@ def test_torus_on_veth_pairs_avoids_links_that_the_kernel_slows_or_takes_down(ru
     assert results["healthy"]["degraded_links"] == results["healthy"]["down_links"] == {}
     drained = results["drained"]
     assert drained["degraded_links"] == pytest.approx(dict.fromkeys(cable, 0.1), rel=0.4)
-    assert drained["faulty_link_ratio"] <= 1.2 * results["healthy"]["interface_ratio"]
+    assert drained["faulty_link_ratio"] <= 1.1
+    assert results["slow_link_idle_mbit"] < 0.3 / 2
     assert results["down"]["down_links"] == dict.fromkeys(cable, 0)
     assert results["measured_mbit"]["lowest"][:2] == pytest.approx([0.3, 0.3], rel=0.4)
     assert results["measured_mbit"]["highest"] < 3.3

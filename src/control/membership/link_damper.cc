@@ -62,7 +62,7 @@ void LinkDamper::UpdateState(LinkState& state, Time now) {
     if (std::exchange(link.session, session) != session || session == 0) link.failures.Restart(now);
     if (link.failures.IsActive(now)) state.held_down_ports |= 1U << port;
 
-    const bool is_slow = state.capacities[port] < kSlowCapacity;
+    const bool is_slow = state.GetUsableCapacity(port) < kSlowCapacity;
     const bool was_slow = std::exchange(link.is_slow, is_slow);
     if (is_slow && !was_slow) link.slowdowns.RecordFailure(now);
     if (is_slow) link.slowdowns.Restart(now);

@@ -62,9 +62,9 @@ bool LinkStateDatabase::IsFenced(MachineId machine) const {
 }
 
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
-  const bool has_valid_capacities =
-      std::all_of(state.capacities.begin(), state.capacities.end(),
-                  [](float value) { return value >= 1e-4F && value <= 1; });
+  const auto is_valid_capacity = [](float value) { return value >= 1e-4F && value <= 1; };
+  const bool has_valid_capacities = std::ranges::all_of(state.capacities, is_valid_capacity) &&
+                                    is_valid_capacity(state.forwarding_capacity);
   Require<CorruptData>(state.machine < states_.size() && has_valid_capacities,
                        "link state of machine={} is malformed", state.machine);
   LinkState& current = states_[state.machine];
@@ -159,7 +159,7 @@ std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
 }
 
 float LinkStateDatabase::GetCapacity(LinkId link) const {
-  return states_[GetSender(link)].capacities[GetPort(link)];
+  return states_[GetSender(link)].GetUsableCapacity(GetPort(link));
 }
 
 bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const {

@@ -36,6 +36,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .has_available_worker = facts.has_available_worker,
                   .has_busy_worker = facts.has_busy_worker,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
+                  .forwarding_capacity = monitor_.GetForwardingCapacity(),
                   .compute_load = facts.published_compute_load};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetVerifiedSession(port);
@@ -58,7 +59,7 @@ void LinkStateFlooder::Flood() {
     if (monitor_.GetSession(port) == 0) continue;
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(
-        port, state_.link_states.GetState(neighbor.machine).capacities[neighbor.port]);
+        port, state_.link_states.GetState(neighbor.machine).GetUsableCapacity(neighbor.port));
     // A neighbor that had the epoch without the link states behind it would evict live members.
     if (const LinkStates updates = state_.link_states.TakeUpdates(port); !updates.states.empty()) {
       transport_.SendToNeighbor(port, EncodeControlMessage(updates), /*outlives_epoch=*/true);

@@ -38,11 +38,13 @@ void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telem
   }
   for (LinkId link = 0; link < link_loads.size(); ++link) {
     if (!state.config.topology.HasLink(link)) continue;
-    const float capacity = state.view.link_capacities[link];
+    const LinkState& sender = state.link_states.GetState(GetSender(link));
+    const bool is_live = state.view.link_capacities[link] > 0;
+    if (is_live && sender.forwarding_capacity < 1) status.slow_machines.Insert(GetSender(link));
     status.links.push_back(
         {.link = link,
-         .is_live = capacity > 0,
-         .measured_fraction = capacity > 0 ? capacity : 1,
+         .is_live = is_live,
+         .measured_fraction = is_live ? sender.capacities[GetPort(link)] : 1,
          .step_bytes = link_loads[link].step_bytes,
          .peak_queue_bytes = link_loads[link].peak_queue_bytes,
          .step_fraction = static_cast<float>(link_loads[link].rate_permille) / 1000});

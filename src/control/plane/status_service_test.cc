@@ -151,5 +151,36 @@ TEST_F(StatusServiceTest, ClosedConnectionGetsNoReply) {
   EXPECT_TRUE(GetReplies().empty());
 }
 
+TEST_F(StatusServiceTest, SeparatesAdjacentSlowMachinesFromASlowLinkAndRoutesAroundBoth) {
+  const LinkId slow_link = MakeLinkId(5, 2);
+  LinkMonitor& monitor = machines[5]->monitor;
+  monitor = [&] {
+    LinkMonitor measuring_monitor(kLinkBytesPerSecond);
+    for (Port port = 0; port < kPortCount; ++port)
+      measuring_monitor.HandleLinkUp(port, monitor.GetSession(port), now);
+    return measuring_monitor;
+  }();
+  monitor.RecordCounters(GetPort(slow_link), {.transmitted_bytes = 500'000, .busy_time = 1s});
+  const auto query_status = [&](float forwarding_fraction) {
+    for (const MachineId id : {5, 6})
+      machines[id]->monitor.RecordForwardingFraction(forwarding_fraction);
+    RunFor(3s);
+    RequestStatus(1);
+    EXPECT_TRUE(RunUntil([&] { return !GetReplies().empty(); }));
+    ClusterStatus status = DecodeReply(std::exchange(GetReplies(), {}).at(0)).status;
+    for (const LinkStatus& link : status.links)
+      EXPECT_EQ(link.measured_fraction, link.link == slow_link ? 0.5F : 1) << "link=" << link.link;
+    return status;
+  };
+  const NetworkView& view = machines[kFarthestMachine]->state.view;
+
+  EXPECT_THAT(query_status(0.05F).slow_machines.ToVector(), testing::ElementsAre(5, 6));
+  for (Port port = 0; port < kPortCount; ++port)
+    EXPECT_EQ(view.link_capacities[MakeLinkId(5, port)], 0.05F);
+  EXPECT_TRUE(query_status(1).slow_machines.IsEmpty());
+  EXPECT_EQ(view.link_capacities[slow_link], 0.5F);
+  EXPECT_EQ(view.link_capacities[MakeLinkId(5, 0)], 1);
+}
+
 }  // namespace
 }  // namespace hulmesh

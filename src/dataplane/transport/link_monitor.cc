@@ -41,6 +41,15 @@ constexpr float kDegradedThreshold = 0.85F;
 constexpr float kMinRelativeChange = 0.1F;
 constexpr float kMinCapacity = 1e-3F;
 
+// Each change of a capacity is flooded, so small ones are ignored.
+void UpdateCapacity(float measured_fraction, float& capacity) {
+  if (measured_fraction >= kDegradedThreshold) {
+    capacity = 1;
+  } else if (std::abs(measured_fraction - capacity) > kMinRelativeChange * capacity) {
+    capacity = std::max(measured_fraction, kMinCapacity);
+  }
+}
+
 }  // namespace
 
 void LinkMonitor::DecayingMaximum::Record(Duration value, Time now) {
@@ -107,11 +116,11 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   link.sample_start = counters;
   const double seconds = ConvertToSeconds(counters.busy_time - start.busy_time);
   const auto fraction = static_cast<float>(static_cast<double>(bytes) / seconds / nominal_rate_);
-  if (fraction >= kDegradedThreshold) {
-    link.capacity = 1;
-  } else if (std::abs(fraction - link.capacity) > kMinRelativeChange * link.capacity) {
-    link.capacity = std::max(fraction, kMinCapacity);
-  }
+  UpdateCapacity(fraction, link.capacity);
+}
+
+void LinkMonitor::RecordForwardingFraction(float fraction) {
+  UpdateCapacity(fraction, forwarding_capacity_);
 }
 
 void LinkMonitor::SetInboundCapacity(Port port, float capacity) {

@@ -40,6 +40,8 @@ class LinkMonitor {
   bool RecordDeliveredBytes(Port port, std::size_t byte_count);
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
+  // Records the fraction of the nominal rate that this machine's CPU time allows on each link.
+  void RecordForwardingFraction(float fraction);
   // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
   void RecordSchedulingDelay(Duration delay, Time now);
   // Returns the time that a silence timeout adds for those delays.
@@ -55,6 +57,8 @@ class LinkMonitor {
   }
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
+  // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
+  [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
   // Only such a link has periodic heartbeats.
   [[nodiscard]] bool IsBetweenHosts(Port port) const {
@@ -134,6 +138,7 @@ class LinkMonitor {
   [[nodiscard]] Time GetSilenceDeadline(Port port) const;
 
   double nominal_rate_;
+  float forwarding_capacity_ = 1;
   std::array<Link, kPortCount> links_;
   DecayingMaximum scheduling_delay_;
 };

@@ -71,7 +71,7 @@ std::size_t Link::Receive(const PollSet& poll_set, Node& node) {
   return size;
 }
 
-std::size_t Link::Transmit(const PollSet& poll_set, Node& node, double forwarding_rate) {
+std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
   const Time now = ReadClock();
   if (is_reset_requested_) Disconnect(node, now);
   channel_->Update(now);
@@ -92,7 +92,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node, double forwardin
   const Duration busy_time = sent_bytes > 0 ? channel_->GetBusyTime(sent_bytes) : Duration{};
   if (busy_time > Duration{}) {
     counters_.transmitted_bytes += sent_bytes;
-    counters_.busy_time += std::max(busy_time, ComputeTransmitTime(sent_bytes, forwarding_rate));
+    counters_.busy_time += busy_time;
     node.HandleInterfaceCounters(port_, counters_);
   }
   return sent_bytes;

@@ -30,10 +30,9 @@ class Link {
   // watch the socket. That saves a callback in the kernel for each write and each read.
   void AddTo(PollSet& poll_set, bool expects_input);
   [[nodiscard]] Time GetNextDeadline(const Node& node) const;
-  // Both return the number of bytes moved. The interface counts as busy for at least the time that
-  // the bytes take at `forwarding_rate`, in bytes per second, unless that is 0.
+  // Both return the number of bytes moved.
   std::size_t Receive(const PollSet& poll_set, Node& node);
-  std::size_t Transmit(const PollSet& poll_set, Node& node, double forwarding_rate);
+  std::size_t Transmit(const PollSet& poll_set, Node& node);
 
   // As in EmulatedWire.
   void ReleaseFrames(Time now) {

@@ -149,8 +149,7 @@ std::size_t LinkSet::Receive(const PollSet& poll_set) {
 
 std::size_t LinkSet::Transmit(const PollSet& poll_set) {
   std::size_t sent_bytes = 0;
-  for (Link& link : links_)
-    sent_bytes += link.Transmit(poll_set, node_, stalls_.GetForwardingRate());
+  for (Link& link : links_) sent_bytes += link.Transmit(poll_set, node_);
   stalls_.RecordSentBytes(sent_bytes);
   PublishSessions();
   return sent_bytes;
@@ -184,6 +183,7 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   if (const std::optional<StallReport> report = stalls_.FinishWindow(now, thread_times_.Read())) {
     heartbeats_.SendStallReport(*report);
   }
+  node_.GetLinkMonitor().RecordForwardingFraction(stalls_.GetForwardingFraction());
 }
 
 LinkConnector::Demands LinkSet::GetDemands() const {

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "dataplane/transport/link_monitor.h"
+
 namespace hulmesh {
 namespace {
 
@@ -75,15 +77,16 @@ bool StallMonitor::IsOutlier(double slowdown, Time now) const {
 }
 
 void StallMonitor::UpdateFraction(double share, bool is_outlier, double seconds, Time now) {
+  // The throughput of an idle machine says nothing about what it could send.
+  const bool has_traffic = sent_bytes_ >= link_count_ * LinkMonitor::kSampleBytes;
   const double rate = static_cast<double>(std::exchange(sent_bytes_, 0)) / seconds;
-  stalled_window_count_ = share >= kSlowShare ? stalled_window_count_ + 1 : 0;
+  stalled_window_count_ = has_traffic && share >= kSlowShare ? stalled_window_count_ + 1 : 0;
   if (is_outlier && stalled_window_count_ >= kSlowWindowCount) {
     const double sample =
         std::max(kMinFraction, kTargetUtilization * rate / (link_count_ * nominal_rate_));
     if (fraction_ == 1) {
-      spdlog::warn(
-          "this machine was denied a CPU for {:.0f}% of the time; its links count as degraded",
-          100 * share);
+      spdlog::warn("this machine was denied a CPU for {:.0f}% of the time; routes avoid it",
+                   100 * share);
     }
     fraction_ = fraction_ == 1 ? sample : std::sqrt(fraction_ * sample);
   }

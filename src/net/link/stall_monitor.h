@@ -42,10 +42,9 @@ class StallMonitor {
   // needed.
   [[nodiscard]] std::optional<StallReport> FinishWindow(Time now, const ThreadTimes& times);
 
-  // Returns the bytes per second that this machine can send on each link, or 0 if it is not slow.
-  [[nodiscard]] double GetForwardingRate() const {
-    return fraction_ < 1 ? fraction_ * nominal_rate_ : 0;
-  }
+  // Returns the fraction of the nominal rate that this machine can send on each link: 1 unless it
+  // is slow.
+  [[nodiscard]] float GetForwardingFraction() const { return static_cast<float>(fraction_); }
 
  private:
   struct Neighbor {

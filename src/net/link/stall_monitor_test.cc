@@ -11,7 +11,7 @@ constexpr double kRate = 1e6;
 
 class StallMonitorTest : public testing::Test {
  protected:
-  // In each window, the loop runs for a twentieth, and sends at a fifth of the nominal rate.
+  // In each window, the loop runs for a twentieth, and sends `load_` times the nominal rate.
   double RunWindows(int count, double share, std::uint8_t neighbor_slowdown = 1,
                     Duration time = StallMonitor::kWindowTime) {
     for (int window = 0; window < count; ++window) {
@@ -19,14 +19,15 @@ class StallMonitorTest : public testing::Test {
       times_.cpu_time += time / 20;
       monitor_.RecordWait(std::chrono::round<Duration>(time * (0.95 - share)));
       monitor_.RecordSentBytes(
-          static_cast<std::size_t>(0.2 * kPortCount * kRate * ConvertToSeconds(time)));
+          static_cast<std::size_t>(load_ * kPortCount * kRate * ConvertToSeconds(time)));
       for (Port port = 0; port < kPortCount; ++port)
         monitor_.RecordReport(port, {neighbor_slowdown}, now_);
       report_ = monitor_.FinishWindow(now_, times_);
     }
-    return monitor_.GetForwardingRate();
+    return monitor_.GetForwardingFraction();
   }
 
+  double load_ = 0.2;
   Time now_{};
   ThreadTimes times_;
   StallMonitor monitor_{kRate, kPortCount, now_, times_};
@@ -34,26 +35,31 @@ class StallMonitorTest : public testing::Test {
 };
 
 TEST_F(StallMonitorTest, PersistentStallsLimitTheRateUntilTheyEnd) {
-  EXPECT_EQ(RunWindows(2, 0.8), 0);
-  const double rate = RunWindows(1, 0.8);
-  EXPECT_GT(rate, 0);
-  EXPECT_LT(rate, 0.2 * kRate);
-  EXPECT_EQ(RunWindows(100, 0.2), rate);
-  EXPECT_EQ(RunWindows(20, 0), rate);
-  EXPECT_EQ(RunWindows(30, 0), 0);
+  EXPECT_EQ(RunWindows(2, 0.8), 1);
+  const double fraction = RunWindows(1, 0.8);
+  EXPECT_GT(fraction, 0);
+  EXPECT_LT(fraction, 0.2);
+  EXPECT_EQ(RunWindows(100, 0.2), fraction);
+  EXPECT_EQ(RunWindows(20, 0), fraction);
+  EXPECT_EQ(RunWindows(30, 0), 1);
+}
+
+TEST_F(StallMonitorTest, IgnoresStallsWhileOnlyHeartbeatsAreSent) {
+  load_ = 200 / kRate;
+  EXPECT_EQ(RunWindows(100, 0.8), 1);
 }
 
 TEST_F(StallMonitorTest, IgnoresOneLongPause) {
-  EXPECT_EQ(RunWindows(1, 0.89, 1, 20s), 0);
-  EXPECT_EQ(RunWindows(1, 0), 0);
+  EXPECT_EQ(RunWindows(1, 0.89, 1, 20s), 1);
+  EXPECT_EQ(RunWindows(1, 0), 1);
 }
 
 TEST_F(StallMonitorTest, IgnoresOverloadThatTheNeighborsShare) {
-  EXPECT_EQ(RunWindows(100, 0.85, 8), 0);
+  EXPECT_EQ(RunWindows(100, 0.85, 8), 1);
 }
 
 TEST_F(StallMonitorTest, DecidesNothingWithoutReportsAndRequestsThem) {
-  EXPECT_EQ(RunWindows(100, 0.85, 0), 0);
+  EXPECT_EQ(RunWindows(100, 0.85, 0), 1);
   EXPECT_EQ(report_.value_or(StallReport{}).requests_reports, 1);
 }
 

@@ -27,13 +27,13 @@ std::vector<int> FindExperts(const ClusterConfig& config, const MachineSet& mach
 // Returns the bytes per second of each machine's port on the switch. The links of a slow machine
 // have lost no capacity, so they count in full.
 std::vector<double> ComputePortRates(const ClusterConfig& config, const ClusterStatus& status) {
-  const MachineSet slow_machines = FindSlowMachines(config.topology, status.links);
   std::vector<double> rates(config.GetMachineCount());
   for (const LinkStatus& link : status.links) {
     if (!link.is_live) continue;
     const MachineId machine = GetSender(link.link);
     rates[machine] +=
-        (slow_machines.Contains(machine) ? 1 : link.step_fraction) * config.link_bytes_per_second;
+        (status.slow_machines.Contains(machine) ? link.measured_fraction : link.step_fraction) *
+        config.link_bytes_per_second;
   }
   return rates;
 }
@@ -98,23 +98,6 @@ std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
   return FindExperts(config, machines, [&](const auto& hosts) {
     return !hosts.empty() && !rule.IsSatisfiedBy(hosts);
   });
-}
-
-// Faults of cables affect single links, mostly in both directions. A machine that is short of CPU
-// time sends slowly on all of its links, while its neighbors do not.
-MachineSet FindSlowMachines(const Topology& topology, const std::vector<LinkStatus>& links) {
-  std::vector<bool> is_degraded(topology.GetLinkIdCount());
-  for (const LinkStatus& link : links) is_degraded[link.link] = IsDegraded(link);
-  MachineSet suspects;
-  MachineSet fast_machines;
-  std::vector<int> degraded_counts(topology.GetMachineCount());
-  for (const LinkStatus& link : links) {
-    const MachineId machine = GetSender(link.link);
-    if (link.is_live && !IsDegraded(link)) fast_machines.Insert(machine);
-    if (!IsDegraded(link) || is_degraded[topology.GetReverseLink(link.link)]) continue;
-    if (++degraded_counts[machine] > 1) suspects.Insert(machine);
-  }
-  return suspects - fast_machines;
 }
 
 std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,

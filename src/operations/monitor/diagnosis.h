@@ -27,9 +27,6 @@ namespace hulmesh {
 [[nodiscard]] std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
                                                           const MachineSet& machines);
 
-[[nodiscard]] MachineSet FindSlowMachines(const Topology& topology,
-                                          const std::vector<LinkStatus>& links);
-
 // Estimates the ideal switch's time for the latest step from its expert counts. It assumes equal
 // batches, independent choices of experts and replicas that share by their ports' rates. Returns
 // nothing for unlimited links and before the first step.

@@ -21,11 +21,11 @@ class DiagnosisTest : public testing::Test {
   void SlowLink(LinkId link) {
     status_.links[link].measured_fraction = status_.links[link].step_fraction = 0.1F;
   }
-  void SlowLinksOfMachineZero(bool slows_both_directions) {
+  void SlowLinksOfMachineZero() {
     for (Port port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(0, port);
       SlowLink(link);
-      if (slows_both_directions) SlowLink(config_.topology.GetReverseLink(link));
+      SlowLink(config_.topology.GetReverseLink(link));
     }
   }
   [[nodiscard]] double EstimateSeconds() const {
@@ -42,18 +42,18 @@ class DiagnosisTest : public testing::Test {
 TEST_F(DiagnosisTest, IdealSwitchLosesTheCapacityOfSlowLinksButNotOfASlowMachine) {
   const double healthy_seconds = EstimateSeconds();
   ASSERT_GT(healthy_seconds, 0);
-  SlowLinksOfMachineZero(false);
-  EXPECT_THAT(FindSlowMachines(config_.topology, status_.links).ToVector(),
-              testing::ElementsAre(0));
+  status_.slow_machines.Insert(0);
+  for (Port port = 0; port < kPortCount; ++port)
+    status_.links[MakeLinkId(0, port)].step_fraction = 0.1F;
   EXPECT_DOUBLE_EQ(EstimateSeconds(), healthy_seconds);
-  SlowLinksOfMachineZero(true);
+  SlowLinksOfMachineZero();
   EXPECT_NEAR(EstimateSeconds() / healthy_seconds, 10, 0.01);
 }
 
 TEST_F(DiagnosisTest, IdealSwitchPrefersTheReplicaWithHealthyLinks) {
   const double single_seconds = EstimateSeconds();
   config_.placement = {MakePlacementRow({{0, 13}}, 27)};
-  SlowLinksOfMachineZero(true);
+  SlowLinksOfMachineZero();
   EXPECT_LT(EstimateSeconds(), 1.3 * single_seconds);
 }
 

@@ -196,7 +196,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_workers", status.slow_workers.ToVector()},
-      {"slow_machines", FindSlowMachines(config.topology, status.links).ToVector()},
+      {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
       {"hosts", DescribeHosts(snapshot, members)},
       {"jobs", DescribeJobs(status.jobs)},
