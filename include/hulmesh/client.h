@@ -45,7 +45,8 @@ struct ClientOptions {
   // In place of `expert_function`: gets the rows of all experts of a rank at once.
   GroupedExpertFunction grouped_expert_function;
   // Names the weights. Workers with different ids never serve one step, and a worker can be
-  // replaced by one with the same id without a failed step.
+  // replaced by one with the same id without a failed step. A worker without an id that replaces
+  // another waits until that one's peers have left, and throws ClientRejected at `timeout`.
   std::string model_id;
   // For a caller that computes the hosts of the experts itself. While it is connected, the cluster
   // rejects every change of the placement.

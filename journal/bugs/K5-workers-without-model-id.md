@@ -1,38 +1,36 @@
 # K5: workers without `model_id` serve one sum with different weights
 
-This is no bug.
-
 ## Found by
 
-Review of the history. An independent review checked the argument.
+Review of the history.
 
 ## Symptom
 
-Two workers have no `model_id`, and one is replaced by a process with other weights. One step fails with `OWNER_CHANGE`. Its retry, and every step of a
-new job, adds the old worker's term to the new one's: 17, where the two versions give 2 and 32.
+Two workers have no `model_id`, and one is replaced by a process with other weights. One step failed with `OWNER_CHANGE`. Its retry, and every step of a
+new job, added the old worker's term to the new one's: 17, where the two versions give 2 and 32.
 
 ## Cause
 
-The cluster sees an expert only as a function. The sum equals the reference for the functions that the connected workers have.
+The cluster sees an expert only as a function, and took all workers without an id for one model.
 
-## Proof that no fix exists
+## A wrong guess
 
-Take a model whose expert 0 has the old weights and whose expert 1 has the new ones. Its workers send the same bytes as those of the mixed
-cluster, and 17 is its right result. So whatever refuses the mixture also refuses that model.
+This was filed as no bug, with a proof: a model whose expert 0 has the old weights and whose expert 1 has the new ones sends the same bytes, so whatever refuses the mixture refuses that model too.
+The proof holds for workers that start with different weights. A replacement is visible in the log, though, and refusing it costs such a model only an id.
 
-- Failing until all workers are replaced would break the promise that a dead worker can be replaced at once, at the cost of one step.
-- Comparing replicas needs replicas and deterministic experts. Neither is required.
-- Requiring `model_id` would reject programs that follow the manual, and a constant would satisfy it.
+## Fix
 
-The one fact that the cluster has, the change of owner, fails a step with a message that names `model_id`. With ids, every step of the same history
-fails with `MODEL_MISMATCH`. `parallelize` derives an id from the weights.
+A worker without an id is not admitted while a worker is attached that was there before its predecessor left. The rule is symmetric: an old worker that was absent during the replacement is rejected when it returns.
+It needs no new state (`WorkerTable::FindConflictingWorkers`). [The options](../model-identity.md#workers-without-an-id) differ in when the error comes.
 
 ## Cost
 
-A rolling upgrade needs `model_id`, which the manual says.
+A supervisor that restarts single workers must pass an id. Its error comes at the timeout of `connect`.
+
+## What remains
+
+Workers that start with different weights, or one that is added on a machine that never had a worker, still count as one model.
 
 ## Test
 
-`test_workers_without_model_id_give_the_sum_of_their_functions` in `tests/client/test_python_model_identity.py`; `test_owner_change_fails_one_step_of_each_affected_job`
-and `test_workers_with_different_model_ids_never_serve_one_step` in `tests/client/test_python_workers.py`.
-The expected failure `test_rolling_upgrade_without_model_id_commits_no_step_of_two_models` in `tests/client/test_python_model_identity.py` shows this limit.
+`test_rolling_upgrade_without_model_id_commits_no_step_of_two_models` and the two tests after it in `tests/client/test_python_model_identity.py`. The simulator checks the rule at each attachment.

@@ -127,6 +127,7 @@ enum class AttachStatus : std::uint8_t {
   kJoining,   // All open calls are lost. RankStates tell the failure and the next index.
   kJobEnded,  // No other client has its ranks, so it attaches again, with job=0.
   kRejected,  // Final: the client was replaced, or contradicts the job or the cluster.
+  kDeferred,  // A first request that `error` forbids for now. The client goes on repeating it.
 };
 
 struct AttachReply {

@@ -122,21 +122,62 @@ def test_client_is_rejected_after_restart_with_another_expert_mode(run_hulmesh):
             assert_results_equal(client.exchange(batches), batches)
 
 
-@pytest.mark.xfail(strict=False, reason="K5: workers without model_id count as one model")
+def start_two_expert_cluster():
+    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1, -1]]}
+    return start_small_cluster("3x1x1", allow_faults=True, **flags)
+
+
 def test_rolling_upgrade_without_model_id_commits_no_step_of_two_models():
-    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1]]}
     with (
-        start_small_cluster("2x1x1", **flags) as cluster,
+        start_two_expert_cluster() as cluster,
         cluster.connect([0], expert_fn=run_scaling_expert) as client,
     ):
         batches = make_batches(client, 8)
         with cluster.connect([1], expert_fn=run_scaling_expert):
             client.exchange(batches)
-        with cluster.connect([1], expert_fn=run_negating_expert):
-            with pytest.raises(hulmesh.StepFailed):
-                client.exchange(batches)
-            with pytest.raises(hulmesh.StepFailed, match="model_id"):
-                client.exchange(batches)
+        # An overloaded cluster gives no answer within a short timeout.
+        for timeout in (1, 30):
+            with pytest.raises(hulmesh.Unavailable) as error:
+                cluster.connect([1], expert_fn=run_negating_expert, timeout=timeout)
+            if error.type is hulmesh.ClientRejected:
+                break
+        assert error.type is hulmesh.ClientRejected and error.match("pass the same model_id")
+        with pytest.raises(hulmesh.TokensRefused):
+            client.exchange(batches)
+
+
+def test_workers_without_model_id_restart_together_at_different_times():
+    with start_two_expert_cluster() as cluster, ThreadPoolExecutor() as executor:
+        old_workers = [cluster.connect([rank], expert_fn=run_scaling_expert) for rank in (0, 1)]
+        old_workers[0].close()
+        first = executor.submit(cluster.connect, [0], expert_fn=run_negating_expert)
+        with pytest.raises(TimeoutError):
+            first.result(0.5)
+        old_workers[1].close()
+        with first.result() as client, cluster.connect([1], expert_fn=run_negating_expert):
+            batches = make_batches(client, 8)
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_negating_expert)
+
+
+@pytest.mark.parametrize("is_peer_replaced", [False, True])
+def test_worker_without_model_id_returns_unless_its_peer_was_replaced(is_peer_replaced):
+    with start_two_expert_cluster() as cluster, contextlib.ExitStack() as stack:
+        peer, survivor = (
+            stack.enter_context(cluster.connect([rank], expert_fn=run_scaling_expert))
+            for rank in (0, 1)
+        )
+        cluster.inject_fault("kill", machine=1)
+        wait_for_member_count(cluster, 2)
+        if is_peer_replaced:
+            peer.close()
+            stack.enter_context(cluster.connect([0], expert_fn=run_negating_expert))
+        cluster.inject_fault("restart", machine=1)
+        if is_peer_replaced:
+            with pytest.raises(hulmesh.ClientRejected, match="pass the same model_id"):
+                survivor.serve(60)
+        else:
+            batches = make_batches(survivor, 8)
+            assert_results_equal(survivor.exchange(batches), batches, expert_fn=run_scaling_expert)
 
 
 @pytest.mark.xfail(strict=False, reason="K7: a node forwards replies before it reads its eviction")

@@ -75,16 +75,15 @@ def test_dead_owner_is_replaced_at_once_and_a_new_job_fails_no_step(cluster):
 
 def test_owner_change_fails_one_step_of_each_affected_job(cluster):
     with (
-        cluster.connect(OTHER_RANKS, expert_fn=run_scaling_expert) as first,
+        cluster.connect([2]) as first,
         cluster.connect([0]) as second,
         cluster.connect([1]) as unaffected,
     ):
-        x, ids, weights = make_batch(first.settings, 20)
-        with ClientProcess(cluster, [3], expert_fn=run_scaling_expert):
+        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert):
             for client in (first, second, unaffected):
                 exchange_and_check(client)
-        with ClientProcess(cluster, [3], expert_fn=run_scaling_expert):
-            unaffected.exchange({1: (x, ids % 5, weights)})
+        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert):
+            unaffected.exchange({})
             for client in (first, second):
                 with pytest.raises(hulmesh.StepFailed) as failure:
                     exchange_and_check(client)

@@ -66,17 +66,18 @@ def test_concurrent_drains_both_succeed(run_hulmesh):
 
 
 def test_drain_gives_no_expert_to_a_worker_without_a_callback(run_hulmesh):
+    options = {"expert_fn": run_scaling_expert, "model_id": "model"}
     with (
         start_client_cluster([*range(8)]) as cluster,
-        cluster.connect([0, 1, 2, 4, 5, 6, 7], expert_fn=run_scaling_expert) as worker,
+        cluster.connect([0, 1, 2, 4, 5, 6, 7], **options) as worker,
     ):
         command = ("drain", "--state-dir", cluster.state_dir, "--machines", 7)
-        with cluster.connect([3], expert_fn=run_scaling_expert):
+        with cluster.connect([3], **options):
             process = run_hulmesh(*command, check=False)
             assert process.returncode != 0 and "placement_fn" in process.stderr
             assert worker.get_placement() == [[*range(8)]]
             assert cluster.get_status()["drained_machines"] == []
-        with cluster.connect([3], expert_fn=run_scaling_expert, placement_fn=ignore_experts):
+        with cluster.connect([3], placement_fn=ignore_experts, **options):
             wait_until(lambda: not cluster.get_status()["absent_workers"])
             run_hulmesh(*command)
             assert list(list_hosted_experts(worker, 3)) == [3, 7]

@@ -67,7 +67,8 @@ def test_promises_hold_with_builtin_experts(recorded_history):
 @pytest.mark.parametrize("expert_api", ["streaming", "two_call"])
 def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api):
     kinds = ["crash_wiped", "isolation", "job_restart", "rolling_restart"]
-    history = record_episodes(hulmesh_path, tmp_path, kinds, expert_api=expert_api, clients=3)
+    settings = {"expert_api": expert_api, "model_id": "model" if expert_api == "streaming" else ""}
+    history = record_episodes(hulmesh_path, tmp_path, kinds, clients=3, **settings)
     assert HistoryChecker(history).find_violations() == []
 
 

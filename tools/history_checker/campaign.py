@@ -36,7 +36,8 @@ STAGES: dict[str, dict[str, str]] = {
         "window_2": "--torus 3x3x3 --window 2 --clients 3 --dispatch-dtype fp8",
         "replicas": "--torus 4x4x4 --experts 32 --top-k 8 --hidden 32 --replicas 2 --window 2",
         "groups": "--torus 3x3x3 --clients 2 --separate-groups --retain-steps 8",
-        "streaming": "--torus 3x3x2 --expert-api streaming --clients 2 --window 2 --replicas 2",
+        "streaming": "--torus 3x3x2 --expert-api streaming --clients 2 --window 2 --replicas 2 "
+        "--model-id model",
         "two_call": "--torus 3x3x2 --expert-api two_call --clients 2",
         # A local link sends a frame of at least 16 KiB without a copy.
         "large_frames": "--torus 3x3x2 --hidden 1024 --tokens 64 --link-rate 50Mbit --window 2",
@@ -48,7 +49,7 @@ STAGES: dict[str, dict[str, str]] = {
         "model_ids": f"--torus 3x2x2 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 3 --workers 4 "
         f"--model-id model --kinds {JOB_KINDS}",
         "rank_a_process": f"--torus 2x2x1 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 4 "
-        f"--kinds {JOB_KINDS}",
+        f"--model-id model --kinds {JOB_KINDS}",
         "rebalancing": f"--torus 4x3x2 {STREAMING_FLAGS} --replicas 1 --rebalance-slots 24 "
         "--hidden 512 --workers 4 --model-id model --window 4 --pipelined "
         f"--kinds {REBALANCING_KINDS}",

@@ -73,6 +73,7 @@ void ClientCore::Start(TimePoint deadline) {
   });
   driver_->Inspect([&](const ClientSession& session) {
     if (session.GetFatalError()) std::rethrow_exception(session.GetFatalError());
+    if (!session.GetDeferral().empty()) throw ClientRejected(session.GetDeferral());
     Require<Unavailable>(
         session.IsConnected(), "no node of ranks={} was serving within the timeout ({})",
         MachineSet(group_.session.ranks).ToString(), session.DescribeConnections());

@@ -27,7 +27,7 @@ class RankAttachments {
   void Leave();
 
   void HandleWelcome(std::size_t rank_index, const Welcome& welcome, Time now);
-  // Returns false if `reply` answers no outstanding request.
+  // Returns false unless `reply` ends the outstanding request.
   [[nodiscard]] bool HandleAttachReply(const AttachReply& reply);
   void HandleRankState(std::size_t rank_index, RankState state);
   void HandleConnectionClosed(std::size_t rank_index, const std::string& error, Time now);
@@ -73,6 +73,7 @@ class RankAttachments {
   [[nodiscard]] bool AreAllWelcomed() const { return closed_count_ + awaited_welcome_count_ == 0; }
   [[nodiscard]] bool HasOpenConnection() const { return closed_count_ < ranks_.size(); }
   [[nodiscard]] std::exception_ptr GetFatalError() const { return fatal_error_; }
+  [[nodiscard]] const std::string& GetDeferral() const { return deferral_; }
   [[nodiscard]] ClusterId GetClusterId() const { return cluster_; }
   [[nodiscard]] std::string Describe() const;
 
@@ -126,6 +127,7 @@ class RankAttachments {
   bool is_connected_ = false;
   bool is_stopped_ = false;
   std::string last_error_;
+  std::string deferral_;
   std::exception_ptr fatal_error_;
 };
 

@@ -231,6 +231,19 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
             client->was_admitted_as_joiner ? AttachStatus::kJoining : AttachStatus::kActive,
             job->id};
   }
+  if (const MachineSet peers =
+          state.workers.FindConflictingWorkers(attach.client, attach.connected_ranks.ToSet());
+      !peers.IsEmpty()) {
+    // In a restart of all workers, the old ones may be about to leave.
+    return {attach.attach_number,
+            attach.attach_number == 1 ? AttachStatus::kDeferred : AttachStatus::kRejected, 0,
+            fmt::format("the worker of ranks={} cannot serve beside that of ranks={} ({}): one of "
+                        "them replaces a former peer of the other, and without a model_id their "
+                        "weights may differ; pass the same model_id to all workers, or restart "
+                        "them all",
+                        attach.owned_ranks.ToSet().ToString(), peers.ToString(),
+                        state.workers.GetWorker(peers.ToVector().front()).client.process)};
+  }
   ClientAttached entry{0,
                        attach.client,
                        attach.attach_number,

@@ -53,13 +53,15 @@ class RootRoleTest : public ::testing::Test {
 
   static Attach MakeAttach(ClientId client, MachineId rank) {
     const MachineRanges ranks(MakeSet({rank}));
-    return {
-        .attach_number = 1,
-        .client{.id = client, .process = fmt::format("process {}", client), .serves_experts = true},
-        .group = kGroup,
-        .world = MachineRanges(MakeSet({0, 1})),
-        .owned_ranks = ranks,
-        .connected_ranks = ranks};
+    return {.attach_number = 1,
+            .client{.id = client,
+                    .process = fmt::format("process {}", client),
+                    .model_id = "model",
+                    .serves_experts = true},
+            .group = kGroup,
+            .world = MachineRanges(MakeSet({0, 1})),
+            .owned_ranks = ranks,
+            .connected_ranks = ranks};
   }
 
   static Attach MakeReturn(ClientId client, MachineId rank, JobId job, CallIndex next_index) {
@@ -312,6 +314,26 @@ TEST_F(RootRoleTest, RecordsAnOwnerChangeOnlyForOtherWeights) {
   EXPECT_EQ(registry_.workers.GetWorker(0).change_position, 0);
   SendAttach(MakeAttach(30, 0));
   EXPECT_GT(registry_.workers.GetWorker(0).change_position, 0);
+}
+
+TEST_F(RootRoleTest, DefersAReplacementWithoutModelIdAndRejectsThePeerThatReturnsAfterIt) {
+  const auto send_without_id = [&](Attach attach) {
+    attach.client.model_id.clear();
+    attach.world = attach.owned_ranks;
+    attach.group = attach.client.id;
+    return SendAttach(attach);
+  };
+  send_without_id(MakeAttach(10, 0));
+  const JobId job = send_without_id(MakeAttach(11, 1)).job;
+  const AttachReply reply = send_without_id(MakeAttach(20, 0));
+  EXPECT_EQ(reply.status, AttachStatus::kDeferred);
+  EXPECT_THAT(reply.error, ::testing::AllOf(HasSubstr("process 11"), HasSubstr("model_id")));
+  EXPECT_EQ(registry_.workers.GetWorker(0).client.id, 10);
+  BeginEpoch({0, 2, 3});
+  EXPECT_EQ(send_without_id(MakeAttach(20, 0)).status, AttachStatus::kActive);
+  BeginEpoch({0, 1, 2, 3});
+  EXPECT_EQ(send_without_id(MakeReturn(11, 1, job, 0)).status, AttachStatus::kRejected);
+  EXPECT_EQ(send_without_id(MakeAttach(21, 1)).status, AttachStatus::kActive);
 }
 
 TEST_F(RootRoleTest, FailsAStepThatHasOnlyOneMachineLeft) {

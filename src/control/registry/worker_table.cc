@@ -1,6 +1,7 @@
 #include "control/registry/worker_table.h"
 
 #include <algorithm>
+#include <map>
 #include <string_view>
 
 namespace hulmesh {
@@ -67,6 +68,37 @@ void WorkerTable::ResetWeightStates(const ClientDescription& new_worker, Machine
         (!is_model_running && GetWorker(index).client.model_id == new_worker.model_id))
       weight_states[index] = WeightState::kUndeclared;
   }
+}
+
+MachineSet WorkerTable::FindConflictingWorkers(const ClientDescription& client,
+                                               const MachineSet& machines) const {
+  if (!client.serves_experts || !client.model_id.empty()) return {};
+  struct Positions {
+    LogPosition first_attachment = UINT64_MAX;
+    LogPosition last_change = 0;
+  };
+  std::map<ClientId, Positions> positions;
+  const auto add_change = [&](ClientId id, LogPosition position) {
+    positions[id].last_change = std::max(positions[id].last_change, position);
+  };
+  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
+    const WorkerRecord& worker = workers_[machine];
+    LogPosition& first_attachment = positions[worker.client.id].first_attachment;
+    first_attachment = std::min(first_attachment, worker.attach_position);
+    add_change(worker.client.id, worker.change_position);
+    if (machines.Contains(machine) && worker.client.id != client.id)
+      add_change(client.id, worker.is_attached ? UINT64_MAX : worker.detach_position);
+  }
+  const Positions own = positions[client.id];
+  MachineSet conflicts;
+  for (const MachineId machine : (GetAttachedMachines() - machines).ToVector()) {
+    const ClientDescription& peer = workers_[machine].client;
+    const Positions& other = positions.at(peer.id);
+    if (peer.id != client.id && peer.model_id.empty() &&
+        (other.first_attachment < own.last_change || own.first_attachment < other.last_change))
+      conflicts.Insert(machine);
+  }
+  return conflicts;
 }
 
 void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet& machines,

@@ -53,6 +53,11 @@ class WorkerTable {
   // Returns the machines whose latest worker has `model_id` and `state`, which is not kUndeclared.
   [[nodiscard]] MachineSet FindMachinesInState(const std::string& model_id,
                                                WeightState state) const;
+  // Workers without a model id count as one model, so none may serve beside a worker that was there
+  // before its predecessor left. Returns the attached ones that `client` would violate this with if
+  // it got `machines`, as either of the two.
+  [[nodiscard]] MachineSet FindConflictingWorkers(const ClientDescription& client,
+                                                  const MachineSet& machines) const;
 
   void AttachWorker(const ClientDescription& client, const MachineSet& machines,
                     LogPosition position);

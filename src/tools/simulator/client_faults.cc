@@ -44,7 +44,8 @@ void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
     client->SetPaused(true);
     ScheduleFault(duration, [client] { client->SetPaused(false); });
     if (kind == Kind::kPause) return;
-    if (!setup_.has_model_ids) failure_codes_.insert(FailureCode::kOwnerChange);
+    if (!setup_.has_model_ids)
+      failure_codes_.insert({FailureCode::kOwnerChange, FailureCode::kJoin});
     ScheduleFault(scheduler_.DrawDuration(duration),
                   [this, slot] { launcher_.StartProcess(slot); });
   }
@@ -134,7 +135,8 @@ void ClientFaults::RestartJob(std::size_t slot, bool is_rolling, Duration durati
 
 void ClientFaults::ReplaceProcess(std::size_t slot, Duration delay, bool has_other_model) {
   if (setup_.processes[slot].serves_experts && (has_other_model || !setup_.has_model_ids)) {
-    failure_codes_.insert(FailureCode::kOwnerChange);
+    // Without model ids, the other workers restart too.
+    failure_codes_.insert({FailureCode::kOwnerChange, FailureCode::kJoin});
   }
   if (JobLauncher::Process* process = launcher_.FindProcess(slot)) {
     if (process->client->IsPaused() || scheduler_.DrawBool(0.7)) {

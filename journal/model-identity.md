@@ -1,0 +1,44 @@
+# Changing and replacing a model
+
+## The problem
+
+A collective weight update must change the workers' `model_id`, so that no step adds terms of two versions. Its prototype closed each worker and connected a new one.
+To the cluster that is a crash of all workers: tokens are refused in between, the rebalancer counts an absence, a placement change in progress can be abandoned, and every expert is loaded again.
+
+## Who decides that a term belongs to a model
+
+The node compared the step's model with the one in the log. With a change in place, the log is always later than the weights.
+
+| Option | Result |
+|---|---|
+| The caller swaps the weights before or after a plain `set_model_id(id)` | Wrong in either order: requests of one id meet the other's weights. The swap has to be a callback. |
+| Record the id first, and swap once each node's requests of the old id have drained | Declines no request. But one paused node blocks the swap for all ranks of a client, and after a timeout nobody knows which weights are in use. Not built. |
+| **Each request names its model; the worker swaps at once and declines the others** | Chosen. Safety is local to the worker, and the log only tells the nodes where to send. It costs 8 bytes a request and two uncontended locks a batch. |
+
+A declined request counts as "starting", so the source tries a replica or retries until its host has read the log. Reporting it as failed would have made it a refusal.
+A reply that is kept across epochs has its step's tag, and was computed under that tag's model. Loads are excluded during the swap too: one that had read the old weights could otherwise finish after it.
+
+## How the job follows
+
+The change travels as an ordinary `Attach` for all of the client's ranks. That needs no new log entry, orders changes by `attach_number`, and makes the client wait until its nodes know the new id before it submits.
+
+The entry suspends the client's job without a failure. The job starts again once all ranks have submitted the next call, which is therefore the barrier: 20 changes between 40 pipelined steps of two processes failed no step.
+The alternative, a model id in each call, would have let a fast rank reach a peer's worker before that has changed.
+
+- A call that a peer had already begun fails with `MODEL_MISMATCH`, since its tag has the old model.
+- Such a start keeps the job's start index. Otherwise it would count as a common restart, and forgive a rank's unresolved `OutcomeUnknown`.
+- A change does not count as a change of owner, or a job that started with the new id would fail at each worker that changed after it.
+
+The simulator changes one or all workers at random times. Its first report (1 of 1,500 seeds) was the checker's: it did not accept a worker that changed to the job's own model.
+
+## Workers without an id
+
+[K5](bugs/K5-workers-without-model-id.md) forbids a replacement beside the predecessor's peers. A restart of all workers must keep working, and there the log shows the same thing for a while:
+the old processes exit at different times, and after a restart of the cluster they stay attached until their nodes give up on them.
+
+| Option | Result |
+|---|---|
+| Reject at once | Breaks those restarts, depending on timing |
+| Reject once the peer's node confirms that it is connected | Exact for stale records, with a further message. Still breaks a restart whose old processes exit slowly. |
+| Admit it, and fail every step that needs both generations | The error reaches the job, not the process that caused it |
+| **Defer the attachment, and raise at the timeout of `connect`** | Chosen. No new timer or message; the client already repeats its request every 0.5 s. |
