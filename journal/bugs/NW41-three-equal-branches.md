@@ -1,4 +1,4 @@
-# NW41: the crash of the center of three equal branches cuts off all copies of a result (partly open)
+# NW41: the crash of the center of three equal branches cuts off all copies of a result
 
 ## Found by
 
@@ -14,6 +14,10 @@ Any of the equal branches could take over, and the placement of ST27 covered onl
 
 ## Fix
 
+A fetch or a repair now [reads from non-members](../reads-from-non-members.md), so the part that continues needs no copy.
+
+## First fix
+
 Of three or more largest parts, `FindPreferredPart` names one. It gets a copy of every result, like a part that is the only largest one, and the others wait
 2 s longer before they take over.
 
@@ -23,6 +27,4 @@ Backups gather in the preferred branch. Another branch still wins if the preferr
 
 ## Test
 
-`MembershipTieTest.PreferredOneOfThreeEqualBranchesContinues` and `RandomGraphTest.HoldersSurviveEachCrashThatAnyUsableHoldersSurvive`.
-
-`test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result` is an expected failure. It passes if another branch is paused.
+`test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result` on real processes, and `PartitionFetchTest` in the simulator.

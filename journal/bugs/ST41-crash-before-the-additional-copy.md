@@ -1,4 +1,4 @@
-# ST41: a crash before the additional copy cuts off a result (partly open)
+# ST41: a crash before the additional copy cuts off a result
 
 ## Found by
 
@@ -18,6 +18,10 @@ Until then, the result counted as under-replicated. `drain` and `down --if-safe`
 
 ## Fix
 
+A fetch or a repair now [reads from non-members](../reads-from-non-members.md), so the part that continues needs no copy.
+
+## First fix
+
 `BackupSource` adds a holder in each part that lacks one, and the step waits for it. The router plans paths to the first `--copies` holders;
 the others get their rows as a replacement holder does. A holder with a full or slow disk is replaced within its part.
 The counts and the commands are unchanged. On both clusters, `status --check` now passes 20 times of 20, and `drain` takes under 1 s.
@@ -35,8 +39,6 @@ On such layouts, a step waits for more disks, and the additional copies travel w
 
 ## Test
 
-`AdditionalCopyTest` has interleaved hosts, interleaved racks and stopped hosts, and `AdditionalCopyFaultTest` full and slow disks.
-`test_crash_beside_three_links_that_are_down_cuts_off_no_result` has the sparse graph, and
-`test_operator_commands_pass_under_load_on_three_interleaved_racks` the commands.
-
-`AdditionalCopyFaultTest.ConfirmedResultIsReachableInAPartWithoutAUsableDisk` is an expected failure, with full disks and with slow ones.
+`DirectReadTest.FetchesAResultThatNoMemberCanStore` has a part whose disks are all full. On real processes,
+`test_crash_beside_three_links_that_are_down_cuts_off_no_result` has the sparse graph, `test_operator_commands_pass_under_load_on_three_interleaved_racks` the commands,
+and `tests/storage/test_non_member_fetch.py` members without any copy.

@@ -1,4 +1,4 @@
-# ST42 (open): the crash of a host leaves seven or more parts, or that of a rack three equal ones
+# ST42: the crash of a host leaves seven or more parts, or that of a rack three equal ones
 
 ## Found by
 
@@ -18,7 +18,7 @@ It ignores a rack's crash if three or more parts have the largest size.
 
 ## Fix
 
-None. A takeover would have to prefer one of the equal parts, as it does after the crash of one machine. Racks of adjacent hosts avoid the second case.
+A fetch or a repair now [reads from non-members](../reads-from-non-members.md), so the part that continues needs no copy.
 
 ## Failed attempts
 
@@ -28,4 +28,4 @@ A copy in each of up to six equal parts of a rack's crash caused ST44.
 ## Test
 
 `test_crash_of_a_host_beside_a_link_that_is_held_down_cuts_off_no_result[8]` and
-`test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result` are expected failures.
+`test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result` run on real processes. `PartitionFetchTest` crashes each machine, host and rack of both layouts in the simulator.
