@@ -90,11 +90,12 @@ class Iteration:
             outcome = self._job.get_outcome(error, timeout=self._timeout)
         if not outcome.is_committed:
             raise StepFailed(outcome.failure_reason, outcome.step, outcome.reason or 0)
-        if set(self._job.ranks).isdisjoint(outcome.ranks):
-            raise RankLost(f"ranks {self._job.ranks} were lost in step {outcome.step}")
         return sorted(self._job._world.difference(outcome.ranks))
 
     def _check_lost_ranks(self, lost_ranks: list[int]) -> None:
+        # A lost client still gets the outcome of its peers' step, whatever the label of its call.
+        if set(self._job.ranks) <= set(lost_ranks):
+            raise RankLost(f"all ranks {self._job.ranks} of this client were lost")
         if lost_ranks and not self._allow_lost_ranks:
             raise RankLost(f"ranks {lost_ranks} were lost, and allow_lost_ranks=False")
 

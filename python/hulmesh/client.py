@@ -250,7 +250,8 @@ class Client:
         place of a step's error, and any other exception unchanged. OutcomeUnknown means that the
         commit's outcome is unknown. `timeout` applies to each of the two steps.
 
-        A lost rank fails the iteration. With `allow_lost_ranks` on all ranks, the others commit.
+        A lost rank fails the iteration. With `allow_lost_ranks` on all ranks, it fails only for a
+        client that has lost all of its ranks.
         """
         seconds = convert_seconds(self._timeout if timeout is None else timeout)
         index = convert_integer(index, "index", 0, INDEX_LIMIT)
