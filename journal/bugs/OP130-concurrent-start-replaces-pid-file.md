@@ -1,4 +1,4 @@
-# OP130: a start that is concurrent with `up` survives `down` (open)
+# OP130: a start that is concurrent with `up` survives `down`
 
 ## Found by
 
@@ -14,8 +14,12 @@ By the code, `ClaimPidFile` and `SpawnProcess` check and replace the pid file wi
 
 ## Fix
 
-None was tried.
+Both hold `flock` on the pid file's directory from the check to the write. `SpawnProcess` starts nothing if the file names a live process.
+
+## Cost
+
+One lock and one read for each started process.
 
 ## Test
 
-`test_down_stops_processes_that_started_concurrently_with_up` in `tests/operations/test_cluster_lifecycle.py`, an expected failure.
+`test_down_stops_processes_that_started_concurrently_with_up` in `tests/operations/test_cluster_lifecycle.py`.

@@ -546,7 +546,6 @@ def test_up_refuses_a_running_node_of_another_version(create_hosts, tmp_path):
         command.result()
 
 
-@pytest.mark.xfail(reason="OP130: concurrent starts replace each other's pid file", strict=False)
 def test_down_stops_processes_that_started_concurrently_with_up(
     run_up, run_hulmesh, hulmesh_path, state_directory
 ):

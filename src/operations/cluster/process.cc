@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -199,6 +200,13 @@ FileDescriptor CreatePidFile(const std::filesystem::path& path) {
   return file;
 }
 
+// While the result is open, no other process checks and replaces a pid file of that directory.
+FileDescriptor LockPidDirectory(const std::filesystem::path& pid_path) {
+  FileDescriptor directory = OpenFile(pid_path.parent_path(), O_RDONLY | O_DIRECTORY);
+  CheckSystemCall(flock(directory.Get(), LOCK_EX), "lock the directory of {}", pid_path.native());
+  return directory;
+}
+
 std::filesystem::path GetLockPath(const std::filesystem::path& pid_path) {
   return pid_path.string() + ".lock";
 }
@@ -273,6 +281,7 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
 }
 
 bool ClaimPidFile(const std::filesystem::path& pid_path) {
+  const FileDescriptor directory_lock = LockPidDirectory(pid_path);
   const std::optional<ProcessInfo> process = FindProcess(pid_path);
   if (process) {
     Require<Error>(process->pid == getpid(), "{} is in use by {}", pid_path.parent_path().native(),
@@ -292,9 +301,12 @@ pid_t SpawnProcess(const SpawnRequest& request) {
   std::vector<char*> arguments = MakeArgumentArray(request.arguments);
   const FileDescriptor null_device = OpenFile("/dev/null", O_RDONLY);
   const FileDescriptor log = OpenFile(request.log_path, O_WRONLY | O_APPEND | O_CREAT);
+  FileDescriptor directory_lock;
   FileDescriptor pid_file;
   std::optional<PidFileTemplate> pid_template;
   if (!request.pid_path.empty()) {
+    directory_lock = LockPidDirectory(request.pid_path);
+    if (const auto process = FindProcess(request.pid_path)) return process->pid;
     pid_file = CreatePidFile(request.pid_path);
     pid_template.emplace(request.pid_path);
   }

@@ -40,7 +40,8 @@ struct SpawnRequest {
 };
 
 // Starts a process in its own process group, with SIGHUP ignored, so that it outlives the caller
-// and its terminal. Takes constant time in the caller's memory size. Throws IoError.
+// and its terminal. Takes constant time in the caller's memory size. If `pid_path` names a live
+// process, returns its pid and starts none. Throws IoError.
 pid_t SpawnProcess(const SpawnRequest& request);
 
 // Runs a process to its end, and returns whether it exited with 0. The calling thread handles no
