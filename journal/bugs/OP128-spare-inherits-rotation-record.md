@@ -1,4 +1,4 @@
-# OP128: a spare inherits its predecessor's unfinished rotation (open)
+# OP128: a spare inherits its predecessor's unfinished rotation
 
 ## Found by
 
@@ -14,8 +14,8 @@ The record in etcd belongs to the host's index, and a replacement does not reset
 
 ## Fix
 
-None was attempted. `rotate` to the current credentials on all hosts clears the record.
+The transaction in which a spare publishes its address deletes the record. A new directory at the same address publishes nothing, and so keeps it; `rotate` to the current credentials on all hosts clears that one.
 
 ## Test
 
-`test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced` in `tests/operations/test_replaced_hosts.py`, an expected failure.
+`test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced` in `tests/operations/test_replaced_hosts.py`.

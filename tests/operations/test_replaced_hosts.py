@@ -193,7 +193,6 @@ def test_host_restarts_although_its_certificate_lacks_another_members_address(
     hosts.run_step()
 
 
-@pytest.mark.xfail(strict=False, reason="OP128: a spare inherits its predecessor's rotation record")
 def test_late_host_rotates_after_a_host_with_an_unfinished_rotation_is_replaced(
     create_hosts, tmp_path
 ):

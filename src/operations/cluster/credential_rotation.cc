@@ -20,6 +20,7 @@
 #include "operations/cluster/state_changes.h"
 #include "operations/deployment/credentials.h"
 #include "operations/etcd/blocking_store.h"
+#include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
 #include "runtime/cluster_log.h"
 
@@ -34,10 +35,9 @@ constexpr std::array kStageDescriptions{"has not begun", "accepts the new creden
                                         "presents the new credentials",
                                         "has deleted the old credentials"};
 
-// The values of these keys are of type RotationRecord. Each host writes its own key, first before
-// it accepts two credentials. A host of an etcd member writes the barrier when it finds that all
-// have reached a stage.
-constexpr const char* kHostPrefix = "rotation/host/";
+// The values of this key and of those under kRotationHostPrefix are of type RotationRecord. Each
+// host writes its own key, first before it accepts two credentials. A host of an etcd member writes
+// the barrier when it finds that all have reached a stage.
 constexpr const char* kBarrierKey = "rotation/barrier";
 
 constexpr Duration kPollInterval = 50ms;
@@ -63,7 +63,7 @@ RotationRecord ParseRecord(const std::string& value) {
   return record;
 }
 
-std::string MakeHostKey(int host) { return kHostPrefix + std::to_string(host); }
+std::string MakeHostKey(int host) { return kRotationHostPrefix + std::to_string(host); }
 
 class CredentialRotator {
  public:
@@ -191,7 +191,7 @@ class CredentialRotator {
     hosts.erase(deployment_.local_host_index);
     if (FindStage() != RotationStage::kPresenting) return hosts;
     const std::string alternate = LoadLinkKey(alternate_directory_).GetFingerprint();
-    auto records = GetGateway().ReadKeys(kHostPrefix);
+    auto records = GetGateway().ReadKeys(kRotationHostPrefix);
     const std::string& own_record = records[MakeHostKey(deployment_.local_host_index)].value;
     if (own_record.starts_with(alternate) || HasReached(own_record, RotationStage::kFinished)) {
       std::erase_if(hosts, [&](int host) {
@@ -370,7 +370,7 @@ class CredentialRotator {
     std::vector<std::string> names;
     Retry([&] {
       names.clear();
-      auto records = GetGateway().ReadKeys(kHostPrefix);
+      auto records = GetGateway().ReadKeys(kRotationHostPrefix);
       std::set<int> abandoning_hosts;
       for (const int host : ListAllHosts()) {
         const RotationRecord record = ParseRecord(records[MakeHostKey(host)].value);
@@ -417,7 +417,7 @@ class CredentialRotator {
   }
 
   std::vector<std::string> ListLaggingHosts(const std::set<int>& hosts, RotationStage stage) {
-    auto records = GetGateway().ReadKeys(kHostPrefix);
+    auto records = GetGateway().ReadKeys(kRotationHostPrefix);
     std::vector<std::string> names;
     for (const int host : hosts) {
       if (HasReached(records[MakeHostKey(host)].value, stage)) continue;

@@ -57,9 +57,10 @@ class DeploymentRecords {
     return first_addresses_.ResolveRecord(host, Get<HostRecord>(MakeHostRecordKey(host)));
   }
   // Returns false if the record has changed since the read.
-  bool Replace(const std::string& key, const json& record) {
+  bool Replace(const std::string& key, const json& record,
+               const std::vector<std::string>& deleted_keys = {}) {
     return gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kDeploymentVersionKey, ""}},
-                              {{key, entries_[key].revision}});
+                              {{key, entries_[key].revision}}, deleted_keys);
   }
   [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
     return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
@@ -188,6 +189,7 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
   const int host = deployment.local_host_index;
   HostRecord record = records.GetHostRecord(host);
   std::uint64_t& generation = deployment.host_generations[host];
+  std::vector<std::string> obsolete_keys;
   const bool is_current = record.generation != 0 && record.generation >= generation;
   if (is_current && record.ip != deployment.GetLocalIp()) {
     // A first host may have stopped before it reached etcd. A spare's member joins only afterwards.
@@ -207,6 +209,8 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
     }
     ValidateReplacement(config, deployment, gateway, record.ip);
     ReadClusterSettings(config, deployment, gateway);
+    // A spare has no part in the rotation of its predecessor.
+    if (generation == 0) obsolete_keys.push_back(kRotationHostPrefix + std::to_string(host));
   } else if (is_current && record.dns_name == deployment.GetDnsName(host)) {
     // The others may have applied a lost record, whose generation a new directory does not know.
     if (generation == 0 && deployment.has_unpublished_address &&
@@ -220,7 +224,8 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
   }
   records.Replace(MakeHostRecordKey(host),
                   HostRecord{MakeNextGeneration(std::max(generation, record.generation)),
-                             deployment.GetLocalIp(), deployment.GetDnsName(host)});
+                             deployment.GetLocalIp(), deployment.GetDnsName(host)},
+                  obsolete_keys);
   return false;
 }
 

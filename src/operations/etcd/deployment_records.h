@@ -14,6 +14,9 @@ namespace hulmesh {
 // Exists from the first recovery of etcd, which may lose records that hosts have applied.
 inline constexpr const char* kRecoveredDeploymentKey = "recovered_deployment";
 
+// With a host's index, the key of its stage in a rotation of the credentials.
+inline constexpr const char* kRotationHostPrefix = "rotation/host/";
+
 // Returns a value that changes with each write of a record.
 [[nodiscard]] std::string ReadDeploymentVersion(EtcdGateway& gateway);
 
