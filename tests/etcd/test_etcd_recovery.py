@@ -53,6 +53,49 @@ def test_recovered_member_spares_the_commits_of_old_members(create_hosts, tmp_pa
     assert hosts.run_step()[0] == step + 1
 
 
+def test_recovered_member_that_has_seen_old_members_stays_out_after_they_stop(
+    create_hosts, tmp_path
+):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    hosts.run_step("b")
+    cause = "has run with its data from before"
+    hosts.assert_refused("a", cause, "etcd", "--member=0")
+    hosts.stop_all()
+    process = hosts.run("a", "etcd", "--member=0", check=False, timeout=60)
+    assert process.returncode == 1 and cause in process.stderr
+    for path in ("b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.start_all()
+    assert hosts.run_step()[0] >= FIRST_RECOVERED_STEP
+
+
+@pytest.mark.parametrize("is_supervised", [False, True])
+def test_removed_members_form_no_quorum_while_the_recovered_one_is_down(
+    create_hosts, is_supervised
+):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
+
+    def is_refused(name):
+        command = ("etcd", f"--member={'abc'.index(name)}") if is_supervised else ("up",)
+        process = hosts.run(name, *command, check=False, timeout=100)
+        return "etcd has removed it" in process.stderr
+
+    for name in "bc":
+        wait_until(lambda name=name: is_refused(name))  # A service manager repeats the start too.
+    hosts.stop_all()
+    assert run_in_parallel(is_refused, "bc") == [True, True]
+
+
 def test_killed_recovery_can_be_repeated(create_hosts, hulmesh_path, tmp_path):
     hosts = create_hosts()
     hosts.start_all()

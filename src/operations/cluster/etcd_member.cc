@@ -42,8 +42,11 @@ constexpr const char* kNewMemberFileName = "is_new";
 constexpr const char* kCreationFileName = "may_create";
 // In the data directory, the token of a member that creates a cluster, until its log has records.
 constexpr const char* kTokenFileName = "cluster_token";
-// Marks data that `recover` has written, and from which the member has not run yet.
+// Marks data that `recover` has written, and from which the member has not run yet. It is empty
+// until the member has seen an old one run.
 constexpr const char* kRecoveredFileName = "is_recovered";
+// Marks data whose id a quorum has removed.
+constexpr const char* kRemovedFileName = "is_removed";
 // Marks a member whose latest process was not started by a command of this program.
 constexpr const char* kSupervisedFileName = "is_supervised";
 // The authorities that the member's latest process has loaded.
@@ -315,6 +318,23 @@ void ForkDeploymentWatcher(const StateDirectory& state_directory, int member,
   _exit(1);
 }
 
+// Returns whether etcd's list lacks the id of the member's data.
+bool IsRemovedMember(const StateDirectory& state_directory, int member) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const Deployment deployment = LoadDeployment(state_directory);
+  try {
+    const EtcdLogHeader header = ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member));
+    EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+    // Afterwards, the list of the member that has answered is current.
+    std::ignore = ReadDeploymentVersion(gateway);
+    return gateway.GetClusterId() == header.cluster_id &&
+           std::ranges::count(ListEtcdMembers(gateway, deployment), header.member_id,
+                              &EtcdMemberEntry::id) == 0;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
 // No member can have joined a recovered one before its first start, so any that runs is an old one,
 // or belongs to another cluster. Two old ones are a quorum, whose commits the recovered member
 // would discard by removing them.
@@ -334,14 +354,19 @@ void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
         "discards that cluster's steps, and start this host first",
         peer, deployment.GetHostName(deployment.etcd_host_indexes[peer]));
   }
+  // The old members' commits remain after they stop, and a service manager repeats this start.
   if (!lists.empty()) {
     const int peer = lists.begin()->first;
-    throw Error(fmt::format(
-        "member {} of host {} runs with its data from before `hulmesh recover`. If both other "
-        "members have their data, they may have committed steps: delete {} to rejoin them. "
-        "Otherwise stop that one and delete its data",
-        peer, deployment.GetHostName(deployment.etcd_host_indexes[peer]), data_path.native()));
+    WritePrivateFile(marker_path,
+                     fmt::format("member {} of host {}", peer,
+                                 deployment.GetHostName(deployment.etcd_host_indexes[peer])));
   }
+  const std::string old_member = ReadWholeFile(marker_path);
+  Require<Error>(old_member.empty(),
+                 "{} has run with its data from before `hulmesh recover`. If both other members "
+                 "have their data, they may have committed steps: delete {} to rejoin them. "
+                 "Otherwise stop that one, delete its data, and repeat `hulmesh recover`",
+                 old_member, data_path.native());
   std::filesystem::remove(marker_path);
   SyncDirectory(marker_path.parent_path());
 }
@@ -357,9 +382,8 @@ std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directo
           // snapshot from the leader corrupts the member. LogLimits bounds the size.
           "--quota-backend-bytes=-1",
           "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
-          fmt::format("--snapshot-count={}", snapshot_entry_count),
-          // An epoch's transaction compares the log's head and one key for each host.
-          fmt::format("--max-txn-ops={}", kMaxMachineCount + 1), "--max-request-bytes=10485760",
+          fmt::format("--snapshot-count={}", snapshot_entry_count), "--max-txn-ops=4096",
+          "--max-request-bytes=10485760",
           "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
           "--log-level=error"};
 }
@@ -459,6 +483,21 @@ void WipeEtcdMember(const StateDirectory& state_directory, int member) {
   RemoveDirectoryTree(GetEtcdDataPath(state_directory, member));
 }
 
+bool IsMarkedAsRemoved(const StateDirectory& state_directory, int member) {
+  return std::filesystem::exists(GetEtcdContentPath(state_directory, member) / kRemovedFileName);
+}
+
+void RequireUnremovedEtcdMember(const StateDirectory& state_directory, int member) {
+  if (!IsMarkedAsRemoved(state_directory, member)) {
+    if (!IsRemovedMember(state_directory, member)) return;
+    WritePrivateFile(GetEtcdContentPath(state_directory, member) / kRemovedFileName, "");
+  }
+  throw Error(fmt::format(
+      "etcd member {} cannot run: etcd has removed it, as `hulmesh recover` on another host does. "
+      "Delete {} and repeat `hulmesh up`, and the member rejoins",
+      member, GetEtcdDataPath(state_directory, member).native()));
+}
+
 bool IsEtcdMemberSupervised(const StateDirectory& state_directory, int member) {
   return std::filesystem::exists(state_directory.GetEtcdDirectory(member) / kSupervisedFileName);
 }
@@ -486,11 +525,13 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path supervised_path =
       state_directory.GetEtcdDirectory(member) / kSupervisedFileName;
+  bool has_quorum = false;  // Unknown under `up`, which checks for a removal if etcd exits.
   if (ClaimPidFile(state_directory.GetEtcdPidPath(member))) {
     WritePrivateFile(supervised_path, "", Durability::kCached);
     deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
       ResolveHostAddresses(latest);
-      AnnounceHost(state_directory, LoadClusterConfig(state_directory), {}, latest);
+      has_quorum = latest.host_ips.size() > 1 &&
+                   AnnounceHost(state_directory, LoadClusterConfig(state_directory), {}, latest);
     });
     RequireLocalMember(deployment, member);
   } else {
@@ -501,7 +542,8 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
                       std::array{deployment.GetLocalIp()});
   std::vector<std::string> certified_ips = WriteMemberCredentials(state_directory, member);
   CheckFirstStartAfterRecovery(state_directory, deployment, member);
-
+  if (has_quorum || IsMarkedAsRemoved(state_directory, member))
+    RequireUnremovedEtcdMember(state_directory, member);
   RevertInterruptedFirstStart(state_directory, member);
 
   FirstStart start;
@@ -530,6 +572,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
 void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member) {
   CheckSystemCall(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the member to its parent");
   WritePrivateFile(GetEtcdContentPath(state_directory, member) / kRecoveredFileName, "");
+  std::filesystem::remove(GetEtcdContentPath(state_directory, member) / kRemovedFileName);
   const std::string client_url = MakeSocketUrl(state_directory, member);
   std::vector<std::string> arguments = MakeCommonArguments(state_directory, member, 1);
   arguments.insert(arguments.end(),

@@ -1,6 +1,5 @@
 #include "operations/cluster/readiness.h"
 
-#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -16,8 +15,6 @@
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
 #include "operations/deployment/deployment.h"
-#include "operations/etcd/deployment_records.h"
-#include "operations/etcd/etcd_log_header.h"
 #include "operations/etcd/etcd_membership.h"
 #include "operations/etcd/port_probe.h"
 
@@ -64,23 +61,6 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
                      status.is_serving, status.has_all_links);
 }
 
-// Returns whether etcd's list lacks the id of the member's data.
-bool IsRemovedMember(const StateDirectory& state_directory, int member) {
-  std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  const Deployment deployment = LoadDeployment(state_directory);
-  try {
-    const EtcdLogHeader header = ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member));
-    EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
-    // Afterwards, the list of the member that has answered is current.
-    std::ignore = ReadDeploymentVersion(gateway);
-    return gateway.GetClusterId() == header.cluster_id &&
-           std::ranges::count(ListEtcdMembers(gateway, deployment), header.member_id,
-                              &EtcdMemberEntry::id) == 0;
-  } catch (const IoError&) {
-    return false;
-  }
-}
-
 // Returns whether a peer lists `member` on another host. That needs no quorum, and may be outdated.
 bool IsListedOnOtherHost(const StateDirectory& state_directory, Deployment deployment, int member) {
   if (!std::filesystem::exists(GetMemberIdentityPath(state_directory, member))) return false;
@@ -98,12 +78,7 @@ bool IsListedOnOtherHost(const StateDirectory& state_directory, Deployment deplo
 }
 
 std::string DescribeEtcdExit(const StateDirectory& state_directory, int member) {
-  if (IsRemovedMember(state_directory, member)) {
-    return fmt::format(
-        "etcd has removed it, as `hulmesh recover` on another host does. Delete {} and repeat "
-        "`hulmesh up`, and the member rejoins",
-        GetEtcdDataPath(state_directory, member).native());
-  }
+  RequireUnremovedEtcdMember(state_directory, member);
   const std::filesystem::path log_path = GetEtcdLogPath(state_directory, member);
   const std::string line = FindLastLine(log_path, " ", kEtcdStartPrefix);
   return line.empty() ? fmt::format("it wrote no cause to {}", log_path.native()) : line;
@@ -126,7 +101,8 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
       });
     };
     while (!AnnounceHostToQuorum(state_directory, config) && ReadClock() < deadline &&
-           HasEtcdData(state_directory, member) && has_live_node()) {
+           HasEtcdData(state_directory, member) && !IsMarkedAsRemoved(state_directory, member) &&
+           has_live_node()) {
       std::this_thread::sleep_for(200ms);
     }
     const Deployment deployment = LoadDeployment(state_directory);
