@@ -19,7 +19,8 @@ The token is random. A host with all three members draws it. Otherwise a member 
 - The other two have a quorum. If both list its entry as unused, it takes that id from them. Otherwise it is removed and added under a new id.
 - It pairs with another new member over its peer port, with mutual TLS. The lower one draws the token for its first caller. The caller syncs it and starts etcd. The lower one starts once the caller's etcd lists the id that the token gives it; until then it repeats its answer, and can still join another pair.
 
-A member does not pair if its host has reached the cluster, or while a peer lists a member that has joined. Two members that lose their disks while the third is down still cannot tell that from a new cluster.
+A member does not pair if its host has reached the cluster, or while a peer lists a member that has joined. Two members that had lost their disks while the third was down still could not tell that from a new cluster.
+So they now pair only under `up --create`, and only while the third is new too; see [the decision](../explicit-creation.md).
 
 ## Failed attempts
 
@@ -32,4 +33,4 @@ A member without data waits for both others. At creation, the third joins about 
 ## Test
 
 `tests/etcd/test_etcd_identity.py`.
-The expected failure `test_two_new_members_reuse_no_step_number_while_the_survivor_is_down` in `tests/etcd/test_etcd_identity.py` shows what remains.
+`test_two_new_members_reuse_no_step_number_while_the_survivor_is_down` runs the two lost disks with and without `--create`.

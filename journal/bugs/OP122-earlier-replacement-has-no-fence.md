@@ -1,4 +1,4 @@
-# OP122: a host that version 0.3.0 replaced has no fence (partly open)
+# OP122: a host that version 0.3.0 replaced has no fence
 
 ## Found by
 
@@ -14,17 +14,16 @@ Only the transaction that publishes an address wrote the key, and version 0.3.0 
 
 ## Fix
 
-A host that reads the records fences the first address of each host that has left it. It trusts only a record with a checksum.
+The list of replaced addresses is gone. A writer compares its own and the members' addresses with the current host records, which every version writes; see [the decision](../host-fence.md).
 
-## Still open
+## Failed attempts
 
-etcd has no trace of a spare that version 0.3.0 replaced in turn. Such a spare can join until it, its neighbors or the root has read the records, which each host polls at least every 5 s.
-Keeping a root from writing until it has applied the records was not built: each start would depend on that poll.
+At first, a host that read the records added the first address of each host that had left it to the list. etcd had no trace of a spare that version 0.3.0 had replaced in turn, so that one could join for up to 5 s.
 
 ## Cost
 
-One write for each such host.
+After a change of the records, the root's next commit is repeated once, 200 ms later.
 
 ## Test
 
-`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/operations/test_replaced_hosts.py`. Its case with a replaced spare is an expected failure.
+`test_replaced_host_does_not_rejoin_through_an_outdated_neighbor` in `tests/operations/test_replaced_hosts.py`. Its last case has a replaced spare and a record of version 0.3.0. `ClusterTest.WritesFailOnceAMembersHostIsReplaced` checks the transactions.

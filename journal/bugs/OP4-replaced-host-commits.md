@@ -15,6 +15,7 @@ It stopped only at its next poll of the records, which raced with its takeover o
 ## Fix
 
 The transaction that publishes an address also puts `deployment/replaced/HOST/OLD_IP`, and deletes that key of the new address. Each conditional transaction of a node requires its own host's key to be absent.
+Since OP122, [the current host records](../host-fence.md) serve in place of those keys.
 
 ## Cost
 

@@ -1,7 +1,9 @@
 """No two clusters share etcd's ids, and a member without data never gets an id that has voted."""
 
+import contextlib
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -89,6 +91,19 @@ def test_interrupted_first_start_resumes_without_create(create_hosts):
     hosts.start("c", "--prepare-only")
     run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
     hosts.run_step()
+
+
+def test_supervised_processes_create_a_prepared_cluster(create_hosts, hulmesh_path, tmp_path):
+    hosts = create_hosts()
+    for name in "abc":
+        hosts.start(name, "--prepare-only")
+    with contextlib.ExitStack() as cleanup:
+        for index, name in enumerate("abc"):
+            for unit in (("etcd", f"--member={index}"), ("node", f"--machine={index}")):
+                command = [hulmesh_path, *unit, "--state-dir", tmp_path / name]
+                cleanup.callback(cleanup.enter_context(subprocess.Popen(command)).kill)
+        hosts.wait_until_healthy()
+        hosts.run_step()
 
 
 def test_directory_prepared_by_an_earlier_release_needs_create(create_hosts, tmp_path):
