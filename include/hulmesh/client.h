@@ -62,9 +62,6 @@ struct ClientOptions {
   // An interrupted constructor still waits for a running `load_experts`. A caller that cannot
   // clears this, and calls Client::WaitForFirstLoads.
   bool waits_for_first_loads = true;
-  // For the Transformers connector; needs `model_id` and `load_experts`. It runs before the
-  // rank's other callbacks, and whenever its argument changes. If it throws, the load fails.
-  ReplicaCallback replica_callback;
 };
 
 // What a pending step has reached. A step that ends early reports the remaining events at once.

@@ -177,23 +177,6 @@ using PlacementCallback = std::function<void(int rank, const PlacementMap& exper
 // Loads or drops the weights of `experts` on `rank`: one ascending row per layer, possibly empty.
 using WeightCallback = std::function<void(int rank, const PlacementMap& experts)>;
 
-// The other replicas of a worker's experts, and what its model's workers have declared about their
-// weights. For the Transformers connector; see src/control/commit/README.md.
-struct ReplicaStatus {
-  using Ranks = std::vector<std::uint16_t>;
-  PlacementMap experts;  // All that the rank must hold: one row, or one per layer.
-  // For each entry of `experts`: its hosts in the current or the retiring placement, and those in
-  // the prepared one, if any.
-  std::vector<std::vector<Ranks>> hosts;
-  std::vector<std::vector<Ranks>> prepared_hosts;
-  Ranks modified_ranks;
-  Ranks inconsistent_ranks;
-  // The rank's experts in slot order. `prepared_slots` has no row if no placement is prepared.
-  PlacementMap current_slots;
-  PlacementMap prepared_slots;
-};
-using ReplicaCallback = std::function<void(int rank, const ReplicaStatus& status)>;
-
 // What one rank received in Client::Dispatch: one row per token that has experts on this rank,
 // sorted by source rank and token index.
 struct ReceivedTokens {

@@ -53,15 +53,6 @@ class DispatchHandle:
     ]: ...
     def discard(self) -> None: ...
 
-class ReplicaStatus:
-    experts: list[list[int]]
-    hosts: list[list[list[int]]]
-    prepared_hosts: list[list[list[int]]]
-    current_slots: list[list[int]]
-    prepared_slots: list[list[int]]
-    modified_ranks: list[int]
-    inconsistent_ranks: list[int]
-
 class ClientOptions:
     ranks: list[int]
     world: list[int]
@@ -73,12 +64,7 @@ class ClientOptions:
     def set_timeout(self, seconds: float, /) -> None: ...
     def set_expert_callbacks(self, single: ExpertCallback, grouped: ExpertCallback, /) -> None: ...
     def set_weight_callbacks(
-        self,
-        prepare: WeightCallback,
-        load: WeightCallback,
-        drop: WeightCallback,
-        check_replicas: Callable[[int, ReplicaStatus], None] | None,
-        /,
+        self, prepare: WeightCallback, load: WeightCallback, drop: WeightCallback, /
     ) -> None: ...
 
 class Client:

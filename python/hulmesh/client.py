@@ -39,7 +39,6 @@ from hulmesh.experts import (
     BatchedExpertFunction,
     ExpertFunction,
     PlacementFunction,
-    ReplicaFunction,
     Worker,
 )
 from hulmesh.results import (
@@ -533,7 +532,6 @@ def connect(
     trainable: bool = False,
     device: object = None,
     timeout: float = 60,
-    _replica_fn: ReplicaFunction | None = None,
 ) -> Client:
     """Connects to the cluster of `state_dir`.
 
@@ -594,7 +592,7 @@ def connect(
     worker = Worker(
         expert_fn,
         batched_expert_fn,
-        [placement_fn, load_fn, drop_fn, _replica_fn],
+        [placement_fn, load_fn, drop_fn],
         bool(tensors or trainable) or device is not None,
         resolve_device(device),
         bool(trainable),

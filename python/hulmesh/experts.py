@@ -17,7 +17,6 @@ ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
 BatchedExpertFunction: TypeAlias = Callable[[int, list[int], list[int], Rows], Array]
 # Takes a rank and lists of experts.
 PlacementFunction: TypeAlias = Callable[[int, list[list[int]]], object]
-ReplicaFunction: TypeAlias = Callable[[int, _native.ReplicaStatus], None]
 
 _logger = logging.getLogger("hulmesh")
 
@@ -28,7 +27,7 @@ class Worker:
 
     expert_fn: ExpertFunction | None
     batched_expert_fn: BatchedExpertFunction | None
-    weight_functions: list[Callable[..., object] | None]  # Prepare, load, drop, check replicas.
+    weight_functions: list[PlacementFunction | None]  # Prepare, load, drop.
     as_tensor: bool
     device: Device  # Of the rows that the expert function gets.
     is_trainable: bool  # The expert function runs on the caller's thread, and serves no other job.
@@ -57,7 +56,7 @@ class Worker:
             None if self.expert_fn is None else self._run_experts,
             None if self.batched_expert_fn is None else self._run_experts,
         )
-        options.set_weight_callbacks(*map(self._make_weight_callback, range(4)))
+        options.set_weight_callbacks(*map(self._make_weight_callback, range(3)))
 
     def clear(self) -> None:
         self.expert_fn = self.batched_expert_fn = None
@@ -110,13 +109,13 @@ class Worker:
 
         return torch.cuda.stream(self._stream)
 
-    def _make_weight_callback(self, index: int) -> Callable[[int, Any], None] | None:
-        def call_function(rank: int, argument: Any) -> None:
+    def _make_weight_callback(self, index: int) -> Callable[[int, list[list[int]]], None] | None:
+        def call_function(rank: int, experts: list[list[int]]) -> None:
             function = self.weight_functions[index]
             assert function is not None
             try:
                 with self._use_stream():
-                    function(rank, argument)
+                    function(rank, experts)
             except Exception:
                 _logger.exception("rank %d failed to change its experts", rank)
                 raise

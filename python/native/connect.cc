@@ -94,13 +94,12 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
   };
 }
 
-template <typename Callback>
-Callback WrapWeightCallback(const Callback& callback) {
+WeightCallback WrapWeightCallback(const WeightCallback& callback) {
   if (!callback) return {};
-  return [callback](const auto&... arguments) {
+  return [callback](int rank, const PlacementMap& experts) {
     const RunningCallback running;
     AdoptThread();
-    callback(arguments...);
+    callback(rank, experts);
   };
 }
 
@@ -126,14 +125,6 @@ std::shared_ptr<Client> Connect(const std::string& state_directory, ClientOption
 }  // namespace
 
 void BindConnect(py::module_& module) {
-  py::class_<ReplicaStatus>(module, "ReplicaStatus")
-      .def_readonly("experts", &ReplicaStatus::experts)
-      .def_readonly("hosts", &ReplicaStatus::hosts)
-      .def_readonly("prepared_hosts", &ReplicaStatus::prepared_hosts)
-      .def_readonly("modified_ranks", &ReplicaStatus::modified_ranks)
-      .def_readonly("inconsistent_ranks", &ReplicaStatus::inconsistent_ranks)
-      .def_readonly("current_slots", &ReplicaStatus::current_slots)
-      .def_readonly("prepared_slots", &ReplicaStatus::prepared_slots);
   py::class_<ClientOptions>(module, "ClientOptions")
       .def(py::init())
       .def_readwrite("ranks", &ClientOptions::ranks)
@@ -150,14 +141,12 @@ void BindConnect(py::module_& module) {
              options.expert_function = WrapExpertCallback<ExpertBatch>(single);
              options.grouped_expert_function = WrapExpertCallback<GroupedExpertBatch>(grouped);
            })
-      .def("set_weight_callbacks",
-           [](ClientOptions& options, const WeightCallback& prepare, const WeightCallback& load,
-              const WeightCallback& drop, const ReplicaCallback& check_replicas) {
-             options.placement_callback = WrapWeightCallback(prepare);
-             options.load_experts = WrapWeightCallback(load);
-             options.drop_experts = WrapWeightCallback(drop);
-             options.replica_callback = WrapWeightCallback(check_replicas);
-           });
+      .def("set_weight_callbacks", [](ClientOptions& options, const WeightCallback& prepare,
+                                      const WeightCallback& load, const WeightCallback& drop) {
+        options.placement_callback = WrapWeightCallback(prepare);
+        options.load_experts = WrapWeightCallback(load);
+        options.drop_experts = WrapWeightCallback(drop);
+      });
   module.def("connect", Connect);
   module.def("stop_callbacks", RunningCallback::StopAll);
   pthread_atfork(nullptr, nullptr, RunningCallback::HandleFork);

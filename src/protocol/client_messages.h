@@ -383,18 +383,6 @@ struct ExpertReply {
   HULMESH_FIELDS(request_id, failed_slots, is_model_changing, row_nanoseconds, terms)
 };
 
-// The wire format of ReplicaStatus, for the entries of LoadExperts::experts.
-struct ReplicaReport {
-  std::vector<HostLists> hosts;
-  std::vector<HostLists> prepared_hosts;
-  std::vector<MachineId> modified_ranks;
-  std::vector<MachineId> inconsistent_ranks;
-  std::vector<std::vector<ExpertId>> current_slots;
-  std::vector<std::vector<ExpertId>> prepared_slots;
-  HULMESH_FIELDS(hosts, prepared_hosts, modified_ranks, inconsistent_ranks, current_slots,
-                 prepared_slots)
-};
-
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the
 // worker attaches and whenever they change, and answered with ExpertsLoaded. The node sends
 // requests only for experts that the worker has confirmed and that no later LoadExperts has
@@ -409,10 +397,7 @@ struct LoadExperts {
   // Those of them that only the prepared or the retiring placement has. If their load fails,
   // another request follows without them.
   std::vector<std::vector<ExpertId>> transient_experts;
-  // Empty unless the worker loads on request and has a model id. A change causes a request.
-  ReplicaReport replicas;
-  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts,
-                 replicas)
+  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts)
 };
 
 struct ExpertsLoaded {
@@ -559,9 +544,8 @@ struct ApplyPlacementRequest {
   // Set if `rows` are computed from the cluster's state. The request then fails with
   // kOutdatedBasisError if that state has changed, and takes no expert's last serving host.
   std::optional<PlacementBasis> basis;
-  bool is_automatic = false;  // The rebalancer's, which no operator has requested.
   bool is_for_drain = false;  // Computed by `drain` or `undrain`.
-  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_automatic, is_for_drain)
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_for_drain)
 };
 
 inline constexpr const char* kOutdatedBasisError =
@@ -581,8 +565,7 @@ struct RequestReply {
   std::uint64_t request_id = 0;
   std::string error;        // Empty on success.
   MachineSet failed_hosts;  // Of an ApplyPlacementRequest: their workers have not loaded it.
-  bool has_outdated_replicas = false;  // They have loaded it, but their weights may be outdated.
-  HULMESH_FIELDS(request_id, error, failed_hosts, has_outdated_replicas)
+  HULMESH_FIELDS(request_id, error, failed_hosts)
 };
 
 // The node closes the connection after this message.

@@ -44,7 +44,6 @@ WeightLoader::WeightLoader(const GroupDescription& group, const ClientOptions& o
       placement_callback_(options.placement_callback),
       load_experts_(options.load_experts),
       drop_experts_(options.drop_experts),
-      replica_callback_(options.replica_callback),
       // Each rank stands for an accelerator, which loads independently of the others.
       max_thread_count_(load_experts_ ? group.ranks.size() : SelectConcurrency(group, options)),
       connections_(connections),
@@ -102,8 +101,7 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
   // A failure that costs only a change of the placement goes to its requester, and not to Serve.
   const bool is_failure_reported = HasExperts(added) && added == current_additions;
   if (load_experts_) {
-    std::string error = RunReplicaCallback(rank_index, request);
-    if (error.empty()) error = ReplaceExperts(rank_index, experts, is_failure_reported);
+    std::string error = ReplaceExperts(rank_index, experts, is_failure_reported);
     if (!error.empty() || !placement_callback_ || request.prepared_experts.empty()) return error;
     return RunPlacementCallback(rank_index, request.prepared_experts, false);
   }
@@ -119,19 +117,6 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
   }
   held = std::move(experts);
   return {};
-}
-
-std::string WeightLoader::RunReplicaCallback(std::size_t rank_index, const LoadExperts& request) {
-  if (!replica_callback_) return {};
-  const int rank = group_.ranks[rank_index];
-  const ReplicaReport& report = request.replicas;
-  return calls_.Run(
-      [&] {
-        replica_callback_(
-            rank, {request.experts, report.hosts, report.prepared_hosts, report.modified_ranks,
-                   report.inconsistent_ranks, report.current_slots, report.prepared_slots});
-      },
-      [&] { return fmt::format("rank {} failed to check its replicas", rank); }, false);
 }
 
 std::string WeightLoader::RunPlacementCallback(std::size_t rank_index, const PlacementMap& experts,

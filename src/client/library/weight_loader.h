@@ -40,7 +40,6 @@ class WeightLoader {
   void RunThread();
   // Returns the error, or an empty string.
   [[nodiscard]] std::string ProcessRequest(std::size_t rank_index, const LoadExperts& request);
-  [[nodiscard]] std::string RunReplicaCallback(std::size_t rank_index, const LoadExperts& request);
   [[nodiscard]] std::string RunPlacementCallback(std::size_t rank_index,
                                                  const PlacementMap& experts,
                                                  bool is_failure_reported);
@@ -54,7 +53,6 @@ class WeightLoader {
   const PlacementCallback placement_callback_;
   const WeightCallback load_experts_;
   const WeightCallback drop_experts_;
-  const ReplicaCallback replica_callback_;
   const std::size_t max_thread_count_;
   ConnectionPool& connections_;
   ExpertService& experts_;

@@ -53,6 +53,7 @@ struct LogSnapshot {
   Registry registry;
   std::vector<Outcome> outcomes;  // The latest; at least those that are not archived.
   StepDurations step_times;
+  std::vector<std::uint8_t> unused_weight_states;  // Version 0.4.0 has stored one per machine.
 };
 
 // The calls [begin_index, end_index) of one job. An archive chunk's index is a vector of these.

@@ -4,7 +4,6 @@
 
 #include "control/commit/placement_staging.h"
 #include "control/registry/attached_hosts.h"
-#include "control/registry/replica_approval.h"
 
 namespace hulmesh {
 namespace {
@@ -110,12 +109,10 @@ void PlacementCoordinator::AbandonOutdatedRequests(std::vector<LogEntry>& entrie
   }
 }
 
-void PlacementCoordinator::RecordFailedHosts(const MachineRanges& hosts,
-                                             bool has_outdated_replicas) {
+void PlacementCoordinator::RecordFailedHosts(const MachineRanges& hosts) {
   for (Request& request : requests_) {
     if (request.message.request_id != registry_.placements.GetPreparation().request_id) continue;
     request.failed_hosts = hosts.ToSet();
-    request.has_outdated_replicas = has_outdated_replicas;
   }
 }
 
@@ -154,17 +151,7 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
       requests_, request_id, [](const Request& each) { return each.message.request_id; });
   // The rebalancer's request dies with its root, and no repair begins until the change has ended.
   const bool may_be_rebalancing = request == requests_.end() && config_.rebalance_slot_count > 0;
-  const bool is_automatic =
-      may_be_rebalancing || (request != requests_.end() && request->message.is_automatic);
   const bool is_computed = request != requests_.end() && request->message.basis.has_value();
-  // An operator's command asserts the end of the processes on dead and drained machines.
-  MachineSet protected_hosts;
-  if (is_computed) protected_hosts = registry_.members - registry_.epochs.GetLatestRecord().drained;
-  if (is_automatic) protected_hosts = MachineSet::MakeFull(config_.GetMachineCount());
-  if (std::string error = RejectOutdatedReplicas(protected_hosts); !error.empty()) {
-    entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
-    return;
-  }
   std::string error = DescribeLostService(is_computed);
   if (error.empty()) return ProposeSwitch(entries);
   lost_host_time_ = std::min(lost_host_time_, now);
@@ -202,32 +189,6 @@ std::string PlacementCoordinator::RejectMissingWeights() {
       "the workers of ranks {} cannot load their new experts: they have started with others, and "
       "have no load_fn or placement_fn",
       hosts.ToString());
-}
-
-std::string PlacementCoordinator::RejectOutdatedReplicas(const MachineSet& protected_hosts) {
-  const WorkerTable& workers = registry_.workers;
-  const int machine_count = config_.GetMachineCount();
-  for (std::size_t owner = 0; owner < workers.weight_states.size(); ++owner) {
-    const bool is_modified = workers.weight_states[owner] == WeightState::kModified;
-    if (!is_modified && !(protected_hosts.Contains(owner) && MayReturnModified(registry_, owner)))
-      continue;
-    const MachineSet hosts = FindCheckpointReceivers(registry_, owner, machine_count);
-    if (hosts.IsEmpty()) continue;
-    RecordFailedHosts(MachineRanges(hosts), /*has_outdated_replicas=*/true);
-    if (!is_modified) {
-      return fmt::format(
-          "the process of rank={} may return with modified experts, so ranks {} cannot load them; "
-          "if it has ended, run `hulmesh {}`",
-          owner, hosts.ToString(),
-          registry_.members.Contains(owner) ? fmt::format("drain --machines {}", owner)
-                                            : "place --exclude-dead --apply");
-    }
-    return fmt::format(
-        "an expert of rank={} differs from the checkpoint, so ranks {} cannot load that rank's "
-        "experts; restart its process, or all processes of its model, to discard the change",
-        owner, hosts.ToString());
-  }
-  return {};
 }
 
 std::string PlacementCoordinator::DescribeLostService(bool is_computed) const {
@@ -341,9 +302,7 @@ std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
   std::erase_if(requests_, [&](const Request& request) {
     const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
     if (result == nullptr || (result->error.empty() && is_switching)) return false;
-    replies.push_back(
-        {request.requester,
-         {request.reply_id, result->error, request.failed_hosts, request.has_outdated_replicas}});
+    replies.push_back({request.requester, {request.reply_id, result->error, request.failed_hosts}});
     return true;
   });
   return replies;

@@ -59,11 +59,10 @@ class PlacementCoordinator {
     ApplyPlacementRequest message;
     std::uint64_t reply_id = message.request_id;
     MachineSet failed_hosts;
-    bool has_outdated_replicas = false;
   };
 
   void AbandonOutdatedRequests(std::vector<LogEntry>& entries);
-  void RecordFailedHosts(const MachineRanges& hosts, bool has_outdated_replicas = false);
+  void RecordFailedHosts(const MachineRanges& hosts);
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
                            Time now, std::vector<LogEntry>& entries);
   // Switches to a placement that all workers have prepared, unless an expert would lose its last
@@ -73,10 +72,6 @@ class PlacementCoordinator {
   void ProposeSwitch(std::vector<LogEntry>& entries);
   // Returns an error if an attached worker without a callback lacks one of its prepared experts.
   [[nodiscard]] std::string RejectMissingWeights();
-  // Returns an error if an attached worker would get a replica of an expert whose host has declared
-  // WeightState::kModified. That host rejects the placement itself only if it is available.
-  // On `protected_hosts`, a detached worker that may return counts as modified.
-  [[nodiscard]] std::string RejectOutdatedReplicas(const MachineSet& protected_hosts);
   // Returns DescribeLostHost of the first model for which that is not empty.
   [[nodiscard]] std::string DescribeLostService(bool is_computed) const;
   // Returns an empty string if no served expert has only unserving hosts in the prepared placement,

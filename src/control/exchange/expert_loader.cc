@@ -37,35 +37,6 @@ PlacementRows SubtractRows(const PlacementRows& left, const PlacementRows& right
   return rows;
 }
 
-// Returns the hosts of each entry of `experts` in those of `placements` that are not null.
-std::vector<HostLists> ListReplicaHosts(
-    const PlacementRows& experts, std::initializer_list<const VersionedPlacement*> placements) {
-  std::vector<HostLists> rows(experts.size());
-  for (int layer = 0; layer < std::ssize(rows); ++layer) {
-    for (const ExpertId expert : experts[layer]) {
-      MachineSet hosts;
-      for (const VersionedPlacement* each : placements) {
-        if (each != nullptr) hosts = hosts | MachineSet(each->placement->GetHosts(layer, expert));
-      }
-      rows[layer].push_back(hosts.ToVector());
-    }
-  }
-  return rows;
-}
-
-// Returns the experts of `machine` in slot order, or no row if `placement` is null.
-PlacementRows ListSlotExperts(const VersionedPlacement* placement, MachineId machine,
-                              int machine_count) {
-  PlacementRows rows;
-  if (placement == nullptr) return rows;
-  for (const std::span<const ExpertId> row : placement->placement->GetRows()) {
-    const std::size_t slot_count = row.size() / machine_count;
-    const auto slots = row.subspan(machine * slot_count, slot_count);
-    std::erase(rows.emplace_back(slots.begin(), slots.end()), kNoExpert);
-  }
-  return rows;
-}
-
 }  // namespace
 
 bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
@@ -96,30 +67,6 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
   return drops_experts;
 }
 
-void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine, int machine_count) {
-  const WorkerTable& workers = registry.workers;
-  const ClientDescription& client = workers.GetWorker(machine).client;
-  if (!client.LoadsOnRequest() || client.model_id.empty()) return;
-  const auto update_field = [&](auto& field, auto value) {
-    if (field != value) RepeatRequest();
-    field = std::move(value);
-  };
-  update_field(replicas_.modified_ranks,
-               workers.FindMachinesInState(client.model_id, WeightState::kModified).ToVector());
-  update_field(replicas_.inconsistent_ranks,
-               workers.FindMachinesInState(client.model_id, WeightState::kInconsistent).ToVector());
-  if (std::exchange(replicas_position_, change_position_) == change_position_) return;
-  const PlacementTable& table = registry.placements;
-  update_field(replicas_.hosts,
-               ListReplicaHosts(required_experts_, {&table.GetCurrent(), table.FindRetiring()}));
-  update_field(replicas_.prepared_hosts,
-               ListReplicaHosts(required_experts_, {table.FindPrepared()}));
-  update_field(replicas_.current_slots,
-               ListSlotExperts(&table.GetCurrent(), machine, machine_count));
-  update_field(replicas_.prepared_slots,
-               ListSlotExperts(table.FindPrepared(), machine, machine_count));
-}
-
 void ExpertLoader::RepeatRequest() {
   needs_request_ = true;
   error_.clear();
@@ -133,12 +80,8 @@ void ExpertLoader::SetConfirmedExperts(PlacementRows experts) {
 LoadExperts ExpertLoader::TakeRequest() {
   needs_request_ = false;
   requested_experts_ = required_experts_;
-  return LoadExperts{++request_id_,
-                     is_initial_placement_,
-                     required_experts_,
-                     prepared_experts_,
-                     SubtractRows(required_experts_, current_experts_),
-                     replicas_};
+  return LoadExperts{++request_id_, is_initial_placement_, required_experts_, prepared_experts_,
+                     SubtractRows(required_experts_, current_experts_)};
 }
 
 void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {

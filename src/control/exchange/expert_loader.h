@@ -15,8 +15,6 @@ class ExpertLoader {
  public:
   // Returns true if a confirmed expert is no longer required. It is unconfirmed from then on.
   bool FollowPlacement(const PlacementTable& placements, MachineId machine, int machine_count);
-  // Updates LoadExperts::replicas. Must follow each FollowPlacement.
-  void FollowReplicas(const Registry& registry, MachineId machine, int machine_count);
   // The worker has attached again. It still holds its confirmed experts.
   void RepeatRequest();
   [[nodiscard]] bool HasRequest() const { return needs_request_ && !requested_experts_; }
@@ -47,8 +45,6 @@ class ExpertLoader {
   std::optional<PlacementRows> requested_experts_;
   PlacementRows prepared_experts_;  // No row if no placement is prepared.
   std::optional<PlacementVersion> prepared_version_;
-  ReplicaReport replicas_;
-  std::optional<LogPosition> replicas_position_;  // The `change_position_` of its hosts.
   std::uint64_t request_id_ = 0;
   bool needs_request_ = false;
   bool has_loaded_once_ = false;

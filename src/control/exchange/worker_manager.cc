@@ -1,7 +1,5 @@
 #include "control/exchange/worker_manager.h"
 
-#include "control/registry/replica_approval.h"
-
 namespace hulmesh {
 namespace {
 
@@ -56,8 +54,6 @@ void WorkerManager::HandleRegistryChanged() {
                                       context_.config.GetMachineCount())) {
     ++withdrawal_count_;
   }
-  worker_->loader.FollowReplicas(context_.registry, context_.machine,
-                                 context_.config.GetMachineCount());
 }
 
 void WorkerManager::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
@@ -78,13 +74,9 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& avoided_hosts) con
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
   if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
-  // Only the worker knows of a write that no step has used.
-  const bool needs_approval = !FindCheckpointReceivers(context_.registry, context_.machine,
-                                                       context_.config.GetMachineCount())
-                                   .IsEmpty();
   if (IsLastPreparedHost(avoided_hosts)) {
     state.is_loaded = false;
-  } else if (!worker_->loader.GainsExperts() && !needs_approval) {
+  } else if (!worker_->loader.GainsExperts()) {
     return {};
   }
   if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)

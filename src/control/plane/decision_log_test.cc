@@ -322,10 +322,11 @@ TEST(LogFormatTest, SnapshotHasTheTrailingFieldsOfItsRelease) {
   snapshot.registry.results.job_absences = {{3, 9000}};
   snapshot.registry.jobs.abandoned_calls.AddJobEnd({.id = 4}, 0, 0);
   snapshot.registry.jobs.ApplyEntry(JobDispatched{5});
-  snapshot.registry.workers.weight_states = {WeightState::kModified};
+  snapshot.unused_weight_states = {1, 3};
+  snapshot.registry.placements.has_only_drain_changes = true;
   const Bytes encoded = EncodeSnapshot(snapshot);
-  EXPECT_THAT(DecodeSnapshot(encoded).registry.workers.weight_states,
-              testing::ElementsAre(WeightState::kModified));
+  EXPECT_THAT(DecodeSnapshot(encoded).unused_weight_states, testing::ElementsAre(1, 3));
+  EXPECT_TRUE(DecodeSnapshot(encoded).registry.placements.has_only_drain_changes);
   EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.HasDispatched(5));
   EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.abandoned_calls.HasJobEndedBefore({4, 0}));
   EXPECT_EQ(DecodeSnapshot(encoded).registry.results.job_absences.at(0).begin_milliseconds, 9000);

@@ -4,7 +4,6 @@
 #include "control/plane/compute_speeds.h"
 #include "control/plane/expert_hosts.h"
 #include "control/registry/attached_hosts.h"
-#include "control/registry/replica_approval.h"
 #include "placer/host_lists.h"
 
 // journal/rebalancing.md has the measurements behind the constants.
@@ -42,24 +41,6 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
   for (const MachineId host : speeds.slow_hosts.ToVector())
     costs[host] = loads[host].row_nanoseconds / token_nanoseconds;
   return costs;
-}
-
-// Removes the new replicas of the experts of `owners` from `repaired`, unless it has no others.
-void DeferReplicas(const MachineSet& owners, const std::map<int, HostLists>& initial,
-                   std::map<int, HostLists>& repaired) {
-  if (owners.IsEmpty()) return;
-  std::map<int, HostLists> reduced = repaired;
-  int move_count = 0;
-  for (auto& [layer, hosts] : reduced) {
-    const HostLists& initial_hosts = initial.at(layer);
-    for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
-      if (HasHostIn(initial_hosts[expert], owners) &&
-          !MachineSet(hosts[expert]).IsSubsetOf(MachineSet(initial_hosts[expert])))
-        hosts[expert] = initial_hosts[expert];
-    }
-    move_count += CountMoves(initial_hosts, hosts);
-  }
-  if (move_count > 0) repaired = std::move(reduced);
 }
 
 }  // namespace
@@ -102,8 +83,6 @@ void Rebalancer::UpdateHosts() {
   bool has_changed = std::exchange(placement_version_, version) != version;
   if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
     for (LayerSchedule& layer : layers_) layer.RequestSearch();
-    std::erase_if(backoffs_,
-                  [](const auto& entry) { return entry.second.is_caused_by_other_host; });
     serving_hosts_ = GetServingHosts();
     drained_machines_ = state_.record.drained;
     has_changed = true;
@@ -193,7 +172,6 @@ void Rebalancer::HandleReply(const RequestReply& reply, Time now) {
     LoadBackoff& backoff = backoffs_[machine];
     backoff.delay = std::clamp(2 * backoff.delay, kMinBackoffDelay, kMaxBackoffDelay);
     backoff.end_time = now + backoff.delay;
-    backoff.is_caused_by_other_host = reply.has_outdated_replicas;
     DiscardTargets();
   }
 }
@@ -412,9 +390,6 @@ void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
 }
 
 void Rebalancer::FinishRepair(Computation& computation) {
-  // A change that replicates their experts may be abandoned, so the other repairs precede it.
-  DeferReplicas(FindPossiblyModifiedHosts(state_.registry) - GetServingHosts(),
-                computation.initial_hosts, computation.repaired_hosts);
   int move_count = 0;
   for (auto& [layer, hosts] : computation.repaired_hosts) {
     const HostLists& initial_hosts = computation.initial_hosts.at(layer);
@@ -470,8 +445,7 @@ void Rebalancer::RequestNextChange(Time now) {
   host_.RequestPlacement(
       {*request_id_, kLoadTimeout.count(),
        MakePlacementRows(layers, state_.config.GetMachineCount()),
-       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained},
-       /*is_automatic=*/true});
+       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
 }
 
 void Rebalancer::FinishChange(Time now) {

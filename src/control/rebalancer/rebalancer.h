@@ -58,7 +58,6 @@ class Rebalancer {
   struct LoadBackoff {
     Duration delay{};
     std::optional<Time> end_time;
-    bool is_caused_by_other_host = false;  // It ends when the serving hosts change.
   };
   // A host that stops serving repeatedly gets no expert from a search for a time.
   struct CrashBackoff {

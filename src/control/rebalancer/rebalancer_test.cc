@@ -228,11 +228,11 @@ TEST_F(RepairTest, ChoosesAnotherWorkerAfterAFailedLoad) {
 }
 
 TEST_F(RepairTest, OnlyAFailedLoadDelaysTheRepairOfTheNextFault) {
-  for (const bool has_outdated_replicas : {true, false}) {
+  for (const bool has_failed_loads : {true, false}) {
     Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
-    GetDriver().HandleReply({1, "abandoned", MachineSet::MakeFull(8), has_outdated_replicas});
+    GetDriver().HandleReply({1, "abandoned", MachineSet::MakeFull(has_failed_loads ? 8 : 0)});
     GetDriver().GetState().view.members.Erase(0);
-    EXPECT_EQ(RunSteps(3)[0].size(), has_outdated_replicas ? 1U : 0U);
+    EXPECT_EQ(RunSteps(3)[0].size(), has_failed_loads ? 0U : 1U);
   }
 }
 

@@ -45,11 +45,8 @@ struct EntryApplier {
     registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.HandleClientsChanged(registry.jobs);
     const MachineSet machines = entry.connected_ranks.ToSet();
-    if (entry.client.serves_experts) {
+    if (entry.client.serves_experts)
       registry.workers.AttachWorker(entry.client, machines, registry.position);
-    } else {
-      registry.workers.UpdateWeightStates(entry.client, machines);
-    }
     if (entry.client.IsWorkerWithoutCallback()) {
       // The worker has also started for those of its ranks whose machines are absent.
       registry.static_experts.AddWorker(

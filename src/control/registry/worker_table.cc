@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <string_view>
 
 namespace hulmesh {
 
@@ -25,49 +24,6 @@ MachineSet WorkerTable::GetAssignedMachines() const {
     if (workers_[machine].client.id != 0) machines.Insert(machine);
   }
   return machines;
-}
-
-WeightState WorkerTable::GetWeightState(MachineId machine) const {
-  return machine < weight_states.size() ? weight_states[machine] : WeightState::kUndeclared;
-}
-
-bool WorkerTable::IsModelRunning(const std::string& model_id) const {
-  return std::ranges::any_of(workers_, [&](const WorkerRecord& worker) {
-    return worker.is_attached && worker.client.model_id == model_id;
-  });
-}
-
-MachineSet WorkerTable::FindMachinesInState(const std::string& model_id, WeightState state) const {
-  MachineSet machines;
-  for (std::size_t machine = 0; machine < weight_states.size(); ++machine) {
-    if (weight_states[machine] == state && GetWorker(machine).client.model_id == model_id)
-      machines.Insert(machine);
-  }
-  return machines;
-}
-
-void WorkerTable::UpdateWeightStates(const ClientDescription& client, const MachineSet& machines) {
-  for (const MachineId machine : machines.ToVector()) {
-    const ClientDescription& worker = GetWorker(machine).client;
-    if (worker.process != client.process || !client.model_id.starts_with(worker.model_id)) continue;
-    const auto* entry = std::ranges::find(
-        kWeightStateSuffixes, std::string_view(client.model_id).substr(worker.model_id.size()),
-        [](const auto& each) { return each.second; });
-    if (entry == kWeightStateSuffixes.end()) continue;
-    if (machine >= weight_states.size())
-      weight_states.resize(machine + 1, WeightState::kUndeclared);
-    weight_states[machine] = entry->first;
-  }
-}
-
-void WorkerTable::ResetWeightStates(const ClientDescription& new_worker, MachineId machine) {
-  if (weight_states.empty()) return;
-  const bool is_model_running = IsModelRunning(new_worker.model_id);
-  for (std::size_t index = 0; index < weight_states.size(); ++index) {
-    if (index == machine ||
-        (!is_model_running && GetWorker(index).client.model_id == new_worker.model_id))
-      weight_states[index] = WeightState::kUndeclared;
-  }
 }
 
 MachineSet WorkerTable::FindConflictingWorkers(const ClientDescription& client,
@@ -107,7 +63,6 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
     if (machine >= workers_.size()) workers_.resize(machine + 1);
     WorkerRecord& worker = workers_[machine];
     if (worker.client.id != client.id) {
-      ResetWeightStates(client, machine);
       const bool has_same_model =
           !client.model_id.empty() && client.model_id == worker.client.model_id;
       if (worker.client.id != 0 && !has_same_model) {
