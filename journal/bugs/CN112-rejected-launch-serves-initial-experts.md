@@ -23,4 +23,4 @@ One read of the status for each expert call before `parallelize` returns.
 
 ## Test
 
-`test_process_serves_nothing_while_its_launch_is_rejected` and `test_check_waits_for_a_marker_that_reconnects_after_its_worker` in `tests/pytorch/test_python_torch_trained_restarts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

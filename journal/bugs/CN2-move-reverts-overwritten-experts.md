@@ -22,4 +22,4 @@ Each load first reads all of the process's experts in memory.
 
 ## Test
 
-`test_experts_that_the_caller_has_overwritten_do_not_move` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

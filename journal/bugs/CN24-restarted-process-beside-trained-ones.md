@@ -22,4 +22,4 @@ One more job for each process. An explicit `model_id` is taken at its word.
 
 ## Test
 
-`test_process_with_the_initial_experts_does_not_serve_beside_trained_ones` in `tests/pytorch/test_python_torch_weight_versions.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

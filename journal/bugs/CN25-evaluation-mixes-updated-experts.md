@@ -30,4 +30,4 @@ Evaluating on one rank while another accumulates gradients in training mode wait
 
 ## Test
 
-`test_evaluation_of_one_rank_waits_for_the_update_of_the_other` in `tests/pytorch/test_python_torch_weight_versions.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

@@ -22,4 +22,4 @@ Any other reference to a dropped parameter raises too.
 
 ## Test
 
-`test_training_asks_for_a_new_optimizer_after_experts_have_moved` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

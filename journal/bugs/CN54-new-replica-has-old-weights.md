@@ -22,4 +22,4 @@ Each placement change reads all experts of all processes in memory.
 
 ## Test
 
-The case `replica` of `test_experts_that_the_caller_has_overwritten_do_not_move`, and `test_process_that_a_missed_placement_does_not_affect_accepts_the_previous_one`, in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ Such a model's experts cannot move.
 
 ## Test
 
-`test_experts_do_not_move_while_only_some_of_a_layer_are_frozen` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_moved_experts_have_the_current_dtype_and_stay_frozen` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ Evaluating while another process waits in training mode with accumulated gradien
 
 ## Test
 
-`test_evaluation_is_refused_while_an_optimizer_step_is_overdue` in `tests/pytorch/test_python_torch_weight_versions.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

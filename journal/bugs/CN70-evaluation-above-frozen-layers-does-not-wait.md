@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode` in `tests/pytorch/test_python_torch_weight_versions.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

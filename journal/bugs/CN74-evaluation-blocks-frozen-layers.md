@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test_evaluation_between_micro_batches_does_not_block_frozen_layers_in_evaluation_mode` in `tests/pytorch/test_python_torch_weight_versions.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

@@ -28,5 +28,4 @@ Skipping a batch after an exception before the first MoE layer stays open (CN63)
 
 ## Test
 
-In `tests/pytorch/test_python_torch_pass_pairing.py`: `test_process_that_repeats_a_call_alone_shifts_no_iteration`, `test_process_repeats_a_call_alone_in_the_first_pass_after_a_join`,
-and `test_late_process_fails_the_pass_that_one_process_has_repeated`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

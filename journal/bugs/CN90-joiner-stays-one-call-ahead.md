@@ -22,4 +22,4 @@ The next pass fails with one more `JOIN`, on all processes.
 
 ## Test
 
-`test_training_resumes_if_a_process_misses_a_pass_after_a_join` in `tests/pytorch/test_python_torch_pass_pairing.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_pass_pairing.py`.

@@ -24,4 +24,4 @@ Such a placement waits for the owner's restart.
 
 ## Test
 
-`test_closed_process_gets_no_modified_expert_of_an_absent_one` in `tests/pytorch/test_python_torch_absent_receivers.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

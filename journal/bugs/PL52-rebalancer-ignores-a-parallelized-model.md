@@ -22,4 +22,4 @@ It caused PL55 and PL56.
 
 ## Test
 
-`test_drain_respects_the_slot_count_of_a_worker_that_approves_placements`, and `test_rebalancer_replaces_only_unmodified_experts_of_a_dead_process` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

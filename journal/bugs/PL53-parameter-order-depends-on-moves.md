@@ -23,4 +23,4 @@ An optimizer's state that an earlier version saved after a move still has the or
 
 ## Test
 
-`test_order_of_the_parameters_depends_only_on_the_placement` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ Inferring the flags from the layer's other parameters caused CN86.
 
 ## Test
 
-`test_first_expert_of_a_process_is_frozen_like_its_layer` and `test_experts_of_a_frozen_layer_stay_trainable_through_a_drain` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

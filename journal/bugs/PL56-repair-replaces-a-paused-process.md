@@ -26,4 +26,4 @@ A change that replicates a paused process's experts is abandoned as a whole afte
 
 ## Test
 
-`tests/pytorch/test_python_torch_absent_owners.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

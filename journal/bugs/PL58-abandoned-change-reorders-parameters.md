@@ -35,4 +35,4 @@ A traversal now shares PL60's open part with `get_expert_parameters()` also if t
 
 ## Test
 
-`test_abandoned_change_never_reorders_the_parameters` and the four tests after it in `tests/pytorch/test_python_torch_moving_experts.py`, and `tests/pytorch/test_python_torch_random_moves.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

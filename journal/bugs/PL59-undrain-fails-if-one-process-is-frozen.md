@@ -22,4 +22,4 @@ While the others differ, a process without experts misses a change that concerns
 
 ## Test
 
-`test_process_gets_a_first_expert_if_only_one_peer_is_frozen` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ It applies only to a process that has frozen nothing. Any other rejects the plac
 
 ## Test
 
-`test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

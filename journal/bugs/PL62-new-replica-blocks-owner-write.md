@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_new_replica_does_not_block_the_access_of_its_owner` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

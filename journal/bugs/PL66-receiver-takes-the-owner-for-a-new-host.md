@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_receiver_may_overwrite_its_experts_directly_after_the_switch` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

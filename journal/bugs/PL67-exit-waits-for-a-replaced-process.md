@@ -22,4 +22,4 @@ One placement request for each poll in that case.
 
 ## Test
 
-`test_close_does_not_wait_for_an_exited_process_whose_experts_have_moved` in `tests/pytorch/test_python_torch_absent_owners.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -22,4 +22,4 @@ A slow traversal delays a move for its whole duration, up to 10 s.
 
 ## Test
 
-`test_new_traversal_of_one_layer_waits_for_the_decision` and the two tests after it in `tests/pytorch/test_python_torch_parameter_access.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -18,4 +18,4 @@ Each kind of copy gets a dictionary of the original's type, without the callback
 
 ## Test
 
-`test_local_experts_can_be_copied_and_pickled` and `test_data_parallel_replica_of_local_experts_lists_their_parameters` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_expert_handles.py`.

@@ -22,4 +22,4 @@ Only a listing of a layer's parameters waited for the decision, so a listing of 
 
 ## Test
 
-`test_write_through_the_modules_reaches_a_prepared_replica` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

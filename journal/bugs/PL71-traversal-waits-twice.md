@@ -18,4 +18,4 @@ The second wait ends 10 s after the start of the call. The next call waits for t
 
 ## Test
 
-`test_traversal_waits_ten_seconds_for_a_switch_that_its_process_has_missed` in `tests/pytorch/test_python_torch_parameter_access.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

@@ -29,4 +29,4 @@ Such a call delays a move by up to 1 s more.
 
 ## Test
 
-`test_write_after_a_second_traversal_rejects_a_move` in `tests/pytorch/test_python_torch_moving_experts.py`, and `test_repeated_calls_of_buffers_postpone_the_approval_only_for_an_earlier_access` in `tests/pytorch/test_python_torch_parameter_access.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

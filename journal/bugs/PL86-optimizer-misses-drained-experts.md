@@ -24,4 +24,4 @@ One scan of the garbage collector's objects at each switch that adds experts to 
 
 ## Test
 
-`test_training_raises_if_one_optimizer_precedes_a_move` and the test after it in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.

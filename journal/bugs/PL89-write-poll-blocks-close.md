@@ -22,4 +22,4 @@ That thread's connections time out after 5 s, and the next poll retries.
 
 ## Test
 
-`test_poll_during_an_outage_permits_close_and_retries` in `tests/pytorch/test_python_torch_moving_experts.py`.
+The [design of immutable versions and collective training](../moving-experts.md) has replaced this fix. Its tests are in `tests/pytorch/test_python_torch_moving_experts.py`.
