@@ -34,7 +34,7 @@ The exception is an A whose caller has never had a parameter: its first access c
 | Each process hashes only its own experts for the model id | Two checkpoints would merge into one id, and a process could not restart alone. So each hashes all |
 | The launch id by broadcast | It needs the current GPU under NCCL, and blocks a process that reconnects alone. The group's store needs neither |
 | Record every MoE layer for the backward pass, as a prototype did | Frozen lower layers cost three steps each. One vote in each pass names the lowest layer that any process needs, and also drives `join_passes` |
-| A vote through mismatching labels | It works with replicas, but fails a step for each pass of an uneven evaluation. The vote goes through the host of expert 0 instead, and a model with replicas keeps serving |
+| A vote through mismatching labels | It works with replicas, but fails a step for each pass of an uneven evaluation. The vote goes through the host of expert 0 instead, and a model with replicas or a rebalancer keeps serving |
 
 The prototype ran 60 updates during 338 random placement changes, and all 540 passes had the bits of the expected version. Of 400 iterations with 299 injected events, exactly the 209 affected ones failed, on all ranks.
 

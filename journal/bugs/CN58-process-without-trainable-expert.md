@@ -26,4 +26,4 @@ None if the processes agree. Otherwise one failed step for each layer, which the
 
 ## Test
 
-`test_selected_expert_trains_although_a_process_has_no_trainable_one` and `test_head_alone_trains_with_replicas` in `tests/pytorch/test_python_torch_expert_parameters.py`, and the tests of a selected expert and of the head in `tests/pytorch/test_python_torch_pass_pairing.py`.
+`test_selected_expert_trains_although_a_process_has_no_trainable_one` and `test_head_alone_trains_with_replicas_or_a_rebalancer` in `tests/pytorch/test_python_torch_expert_parameters.py`, and the tests of a selected expert and of the head in `tests/pytorch/test_python_torch_pass_pairing.py`.

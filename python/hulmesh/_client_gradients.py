@@ -23,7 +23,7 @@ from hulmesh.steps import DispatchHandle
 
 # Keeps a rank's backward steps from pairing with the forward steps of another. Those of a combined
 # dispatch subtract 1 plus its call index, so they do not pair with another route's either.
-_BACKWARD_LABEL = 2**64 - 3  # A parallelized model uses the two above it.
+_BACKWARD_LABEL = 2**64 - 3
 
 
 def _list_inputs(client: Job, batches: Batches) -> list[list[Any]]:

@@ -269,14 +269,18 @@ def test_process_that_is_late_for_two_passes_sees_both_failures():
         run_model_ranks(cluster, check_rank, timeout=15)
 
 
-def test_head_alone_trains_with_replicas():
+@pytest.mark.parametrize("flags", [{"row": [*range(8)] * 2}, {"rebalance_slots": 8}], ids=str)
+def test_head_alone_trains_with_replicas_or_a_rebalancer(tmp_path, flags):
     def check_rank(rank, model, barrier):
         model.requires_grad_(False).lm_head.requires_grad_(True)
         run_backward(model, rank)
         assert model.lm_head.weight.grad.any()
+        with pytest.raises(hulmesh.Error, match=r"2 replicas|--rebalance-slots"):
+            run_backward(model.requires_grad_(True), rank)
 
-    with start_model_cluster(row=[*range(8)] * 2) as cluster:
-        run_model_ranks(cluster, check_rank)
+    create_model().save_pretrained(tmp_path)
+    with start_model_cluster(**flags) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=tmp_path)
 
 
 def test_experts_are_served_during_a_conversion_of_their_dtype():

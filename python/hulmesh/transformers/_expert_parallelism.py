@@ -67,7 +67,7 @@ class ExpertParallelism:
         self._process_id = os.getpid()
         self._is_connected = False
         self._pass = _OpenPass()
-        self._replica_error: str | None = None  # Why the latest training pass has no gradient.
+        self._placement_error: str | None = None  # Why the latest training pass has no gradient.
         self._has_failed_transition = False  # In a pass, whose batch the caller may have skipped.
 
     def __enter__(self) -> Self:
@@ -183,7 +183,7 @@ class ExpertParallelism:
         if not is_movable:  # The placement may have changed while the experts were read.
             experts.load_experts(rank, read_rank_experts(worker, rank, self._timeout))
             experts.weights.source = None
-        self._peers.wait_for_workers()
+        self._has_rebalancer = self._peers.wait_for_workers()["rebalance_slot_count"] > 0
         experts.record_initial_placement(read_rank_experts(worker, rank, self._timeout))
         self._is_connected = True
         atexit.register(self._close_at_exit)
@@ -285,7 +285,7 @@ class ExpertParallelism:
             if needs_gradient((rows, weights)):
                 reason = "the model is in evaluation mode; call model.train()"
                 if is_training:
-                    reason = self._replica_error or "call expert_parallelism.begin_training()"
+                    reason = self._placement_error or "call expert_parallelism.begin_training()"
                 (output,) = record_missing_gradient([rows, weights], [output], reason)
         return output.to(x.dtype)
 
@@ -311,10 +311,12 @@ class ExpertParallelism:
             self._state.begin_pass(is_training)
 
     def _prepare_training_pass(self) -> None:
-        """With replicas, the model keeps serving, and only modules above the experts can train."""
+        """Keeps serving if the placement permits no gradients. Modules above the experts train."""
         if isinstance(self._state, ServingState):
-            self._replica_error = describe_replicas(read_slot_arrays(self.client))
-            if self._replica_error is not None:
+            self._placement_error = "the cluster has --rebalance-slots; training needs one without"
+            if not self._has_rebalancer:
+                self._placement_error = describe_replicas(read_slot_arrays(self.client))
+            if self._placement_error is not None:
                 return
         try:
             self._begin_training(None)

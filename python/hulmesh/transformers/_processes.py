@@ -112,8 +112,8 @@ class PeerProcesses:
                 )
             time.sleep(_RETURN_POLL_SECONDS)
 
-    def wait_for_workers(self) -> None:
-        """Returns when each expert of the current placement has a worker."""
+    def wait_for_workers(self) -> dict[str, Any]:
+        """Returns the status when each expert of the current placement has a worker."""
         self._connect_deadline = time.monotonic() + self._timeout
         while (status := self._wait_for_status(self._connect_deadline))["unhosted_experts"]:
             # The status also lists the experts that other models lack.
@@ -124,6 +124,7 @@ class PeerProcesses:
                 absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
                 raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
             time.sleep(_WORKER_POLL_SECONDS)
+        return status
 
     def wait_until_finished(self, client: Client) -> None:
         """Takes a step of `client`, which has all ranks, until those that it loses are dead."""
