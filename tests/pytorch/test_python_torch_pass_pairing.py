@@ -285,6 +285,7 @@ def test_selected_expert_costs_no_failed_step(has_checkpoints):
         for _ in range(3):
             run_backward(model, rank)
         assert_selected_gradient_is_plain(parameter, plain, 3)
+        assert cluster.get_status()["unhosted_experts"] == []
 
     plain = create_plain_gradients()
     with start_model_cluster() as cluster:

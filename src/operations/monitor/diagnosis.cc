@@ -76,13 +76,16 @@ std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const Cl
 
 std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status, bool includes_models) {
   std::vector<MachineSet> host_sets;
+  bool are_workers_used = !status.available_workers.IsEmpty();
   for (const JobStatus& job : status.jobs) {
-    if (!job.two_call_ranks.IsEmpty()) host_sets.push_back(job.two_call_ranks & status.members);
+    if (!job.two_call_ranks.IsEmpty()) {
+      host_sets.push_back(job.two_call_ranks & status.members);
+    } else if (job.next_index > 0) {  // A client that only fixes the placement makes no call.
+      are_workers_used = true;
+    }
   }
-  if (host_sets.empty() || host_sets.size() < status.jobs.size() ||
-      !status.available_workers.IsEmpty()) {
+  if (host_sets.empty() || are_workers_used)
     host_sets.push_back(status.members - status.absent_workers);
-  }
   if (includes_models)
     host_sets.insert(host_sets.end(), status.model_hosts.begin(), status.model_hosts.end());
   return host_sets;
