@@ -43,3 +43,45 @@ step would take 8 s. One run each, of 14 steps, all verified, with the disk name
 | Now | 0.74 | 1.01 | 0.83 |
 
 `tests/storage/test_copy_placement.py` blocks all writes of one node, also of the root, while steps and fetches go on.
+
+## Replacing every stalled holder
+
+The rule above needs a confirmed holder as its reference, and capped the replacements, so some patterns of stalls blocked a step
+([ST46](bugs/ST46-stalled-part-blocks-steps.md)). Without a reference, a source sees the same thing whether its holders have stalled or the device that all
+machines share is saturated. A further copy cures the first, and worsens the second.
+
+`experiments/shared_disk.py` runs 32 real nodes whose log writes pass through one FIFO queue of 6 MB/s, in requests of 1 MiB or 64 KiB. With fewer than 32 ranks, some
+machines on that device are idle. A cell is the median step in seconds, of one run of 4 steps (2 for the 93 MB), on a loaded host. The queue sets the time, so it follows the written bytes.
+
+| Ranks, request, bytes of a step | 0.4.0 | A | B | C | D (chosen) |
+|---|---|---|---|---|---|
+| 32, 1 MiB, 23 MB | 4.03 | 9.28 | 4.06 | 4.01 | 4.05 |
+| 32, 64 KiB, 23 MB | 3.89 | 12.69 | 4.07 | 4.10 | 4.13 |
+| 8, 1 MiB, 23 MB | 3.89 | 9.90 | 5.35 | 3.95 | 3.91 |
+| 8, 64 KiB, 23 MB | 3.89 | 10.05 | 11.36 | 3.98 | 3.89 |
+| 8, 64 KiB, 93 MB | 15.50 | not run | not run | 21.61 | 15.51 |
+| 2, 64 KiB, 93 MB | 15.85 | not run | not run | 45.56 | 15.78 |
+
+- **A: replace any holder after 2 s,** and the next ones after 2 s more each. The copies delay the syncs that they should replace.
+- **B: probe first.** A candidate syncs one row, and reports that time and the disk time of its own copies of the call. It gets the copy if both are at most half the wait.
+  Stalled disks then get no rows, and many can be tried at once. We expected a probe to wait as long as a copy on a saturated device. But the probe of an idle machine
+  waits only for one request of each writer.
+- **C: B, and a copy counts as 64 probes** until a holder has confirmed. That only moves the threshold: a long enough step passes any fixed ratio.
+- **D: count only the time since the holder's disk last completed a write,** until a holder has confirmed. A saturated disk completes writes, and a stalled one does not. A write has at most 1 MiB, so
+  that time is at most 16 rounds of 64 KiB requests, however large the step. A copy counts as 32 probes. The holder's reports already had the signal: its busy time changes when a write completes.
+
+D writes 6% more than 0.4.0 in the second row. We did not separate the probes' share of that from that of replacements after the first confirmations.
+
+Rejected unbuilt:
+
+| Option | Objection |
+|---|---|
+| A candidate refuses while its own sync is slow | An idle machine on the device accepts, and refusals let each source ask all machines at once |
+| Probes of a fixed fraction of the copy | With many idle machines, the probes are the overload |
+| A threshold from the source's earlier steps | The first large step has no protection, and one long stall raises the threshold beyond the step's timeout |
+
+The probes of one backup are limited to `(1 + 2t)^2` after `t` seconds, so that 512 machines are tried within 11 s and 4,096 within 32 s. A replacement
+is overdue only after as long as the backup had waited before it, so disks that pass the probe and are slow with the copy cost a logarithmic number of copies.
+
+Two limits remain. Without a confirmed holder, a candidate whose probe takes 100 ms gets the copy only after 6.4 s. And holders that are all slow, but each complete
+a write every 2 s, are awaited, since they look like a saturated device.

@@ -28,5 +28,5 @@ So do two machines in alternating crash loops, since the epoch that evicts one a
 `FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`, `HeldDownLinkReplacesThePathThroughAMachineInCrashLoop` and
 `MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother`.
 
-`FaultScenarioTest.CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop` is an expected failure: on a simulated line of five machines, no step commits
-in 60 s while the middle one restarts every 1.5 s. It passes on a ring.
+`CrashLoopTest.CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop` is an expected failure: on a simulated line of five machines, no step commits
+in 60 s while the middle one restarts every 1.5 s. It passes on a ring. Of 24 seeds, 22 commit no step, one 2 and one 26, so the test requires all of its four seeds to commit.

@@ -25,3 +25,7 @@ The groups were those of the whole graph until ST35.
 ## Test
 
 `CrashDomainsTest` and `RepairTest.PartOfALineThatContinuesAfterACrashHasEveryResult`.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

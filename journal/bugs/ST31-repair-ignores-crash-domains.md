@@ -24,3 +24,7 @@ Repairs after the return of a part. Where no two machines differ both in their h
 ## Test
 
 `RepairTest.CopiesInOneHalfOfALineAreRepairedWhenTheOtherHalfReturns`.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

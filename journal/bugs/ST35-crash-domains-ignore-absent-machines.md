@@ -34,3 +34,7 @@ has a slow or full disk, results count as under-replicated, and `drain` waits. E
 Five tests of repairs expect the nearest machine as the target, which on a ring of four without one machine is now wrong. They run on the complete graph of
 four machines, with their assertions unchanged. `test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop` got its two adjacent copies
 from this bug, and now gets them from a drain.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

@@ -32,3 +32,7 @@ Two copies cannot cover all sides then: see ST40.
 ## Test
 
 `test_crash_beside_a_link_that_is_held_down_cuts_off_no_result` and `RandomGraphTest.BackupSurvivesAnyCrashWhileOneLinkOrMachineIsOut`.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

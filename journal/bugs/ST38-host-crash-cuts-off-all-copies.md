@@ -27,3 +27,7 @@ For a host whose crash leaves three or more parts, see ST40.
 ## Test
 
 `HostCrashTest.LargerSideOfACrashedHostOrRackHasEveryResult`.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

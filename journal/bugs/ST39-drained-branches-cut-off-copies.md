@@ -31,3 +31,7 @@ On a graph that one crash can split, each node keeps a bitmap for each part, and
 
 `test_crash_beside_drained_branches_cuts_off_no_result`, and `RandomGraphTest`, which compares the policy with an exhaustive search
 under drains, full and slow disks, cut links and absent machines. It replaces the two random tests of the partition.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

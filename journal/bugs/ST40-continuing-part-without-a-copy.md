@@ -28,3 +28,7 @@ Where `--copies` holders cannot cover all parts, each result needs disk space fo
 ## Test
 
 `tests/storage/test_crash_domains.py` and `RandomGraphTest`.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

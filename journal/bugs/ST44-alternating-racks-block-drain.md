@@ -28,3 +28,7 @@ After such a crash, results can be unreachable until the rack returns (ST42). ST
 ## Test
 
 `RackHoldersTest.BackupOnEightHostsInAlternatingRacksNeedsNoRepair`. `PartCoverageTest.SearchWithoutASolutionEndsAndAdditionalHoldersCoverAllParts` does not end without the limit of the search.
+
+## Superseded
+
+A fetch now reads from live non-members, so holders no longer depend on the graph. This fix is deleted, with the tests of its mechanism ([ST47](ST47-additional-copies-exceed-the-disk-bound.md)).

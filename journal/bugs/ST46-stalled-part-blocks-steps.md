@@ -8,22 +8,25 @@ Independent testing of the fix of ST41.
 
 On 4x4x6 with three interleaved racks and two stalled hosts, a step took 18-22 s instead of 0.02 s; ST41's fix caused that. On `mesh:2x2x3` with one stalled host, each step timed out; version 0.3.0 took 0.2 s.
 
+After the first fix, a step still timed out if the disks of all its initial holders stalled, or two of one host, or four in sequence, although enough others were healthy.
+
 ## Cause
 
-A backup tried each machine of the stalled part in turn. And its only replacement of a slow holder came from the same part, which was the same host and disk.
+A disk counted as slow only in comparison with a confirmed one. Each replacement received a whole copy before anything was known of its disk, so replacements
+had to be capped, by count and by host, to protect a saturated device.
 
 ## Fix
 
-After three full or slow holders, a backup leaves its missing parts to a repair; it still needs `--copies` synced holders. A replacement prefers another host. The backoff of a holder's reports no longer delays the report on a new copy.
-That preference made a step time out if the other host stalled too. So a second and a third slow holder, on distinct hosts, are now replaced, each after its sync has waited 2 s.
+The source probes candidates with one row, and sends the copy only to one that has answered fast. The caps are gone. [slow-disks.md](../slow-disks.md#replacing-every-stalled-holder)
+has the rule and its measurements. Each seal also has its own backoff of reports: a shared one, which grew with the oldest seal, let a disk that had stalled
+minutes ago delay a new step by a quarter of that time.
 
-## Cost
+## Failed attempts
 
-Such a step takes about 0.5 s, and its results are under-replicated until the repair. On `mesh:6x1x1`, each step waits while the stall lasts; version 0.3.0 delayed only the first. One of 12 took 2.65 s, for an unknown reason.
-A step still times out if four holders in sequence stall, two of one host, or all of its initial ones.
-It does in version 0.3.0 too, but that one selects other holders on a mesh: with the disks of machines 0 and 4 of `mesh:2x1x3` stalled, its step took 0.2 s.
+The first fix preferred another host for the replacement, and allowed three of them on distinct hosts. Each cap left a pattern of stalls that timed out.
+Replacing every holder after 2 s, without probes, made steps on a saturated shared disk 2.3 to 3.3 times as long.
 
 ## Test
 
-`BackupDoesNotTryEachStalledDiskOfALargePart` and the two tests after it in `src/storage/replication/additional_copy_test.cc`. The change of the backoff has no test of its own.
-`BackupIsConfirmedIfEnoughDisksAreHealthy` is an expected failure for the remaining timeouts.
+`OverdueHolderTest.BackupIsConfirmedIfAndOnlyIfEnoughDisksAreHealthy` stalls each subset of the disks of four layouts, with one to three copies.
+`test_steps_are_stored_on_the_last_two_healthy_disks` stalls six of eight real nodes.

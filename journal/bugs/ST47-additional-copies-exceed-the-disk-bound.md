@@ -1,4 +1,4 @@
-# ST47 (open): additional copies exceed the documented disk space
+# ST47: additional copies exceed the documented disk space
 
 ## Found by
 
@@ -19,8 +19,19 @@ Each part that may continue after one crash gets a copy, also beyond `--copies`.
 
 ## Fix
 
-None was built. Two copies cannot cover three disjoint parts, so keeping the bound would restore ST40. Leave space for one copy in each part.
+No choice of holders keeps the bound while only members serve a fetch: two copies cannot cover three disjoint parts. A fetch now also reads from live
+non-members, so `--copies` holders in distinct failure domains suffice on any graph. Deleted with the additional copies: the search for articulation points
+and for holders that cover each part, the repairs and counts for parts without a copy, and the preferred part's priority in a takeover.
+
+A backup keeps exactly `--copies` confirmed holders, also if an overdue holder and its replacement both confirm. The
+[replacement](../slow-disks.md) needs its own space until then.
+
+The additional copies of version 0.4.0 are ordinary surplus copies: each is dropped after the remaining holders have read, verified and synced theirs.
+On the graph above, with real processes, 0.4.0 stored 40 results in 120 copies. After the upgrade there were 80. All 40 were fetched before and after that,
+and again after the center was killed and its data deleted.
 
 ## Test
 
-`test_additional_copies_fit_a_disk_of_the_documented_size` in `tests/network/test_node_resources.py` is an expected failure.
+`test_copies_on_a_sparse_graph_fit_a_disk_of_the_documented_size` in `tests/network/test_node_resources.py`.
+`SplitGraphTest` counts the copies on six sparse layouts, and fetches through each single survivor after the loss of each failure domain.
+`tests/storage/test_crash_domains.py` splits real clusters.

@@ -65,8 +65,7 @@ assert (client.fetch(results[-8].step, 5).output == results[-8][5].output).all()
     run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, disk_bytes)
 
 
-@pytest.mark.xfail(reason="ST47: each step writes 3 copies with --copies 2", strict=False)
-def test_additional_copies_fit_a_disk_of_the_documented_size(hulmesh_path, tmp_path):
+def test_copies_on_a_sparse_graph_fit_a_disk_of_the_documented_size(hulmesh_path, tmp_path):
     # Machine 0 has the leaves 1-4. The links 3 +x, 2 +x and 2 -x form a triangle of the last three.
     edges_path = tmp_path / "edges.txt"
     edges_path.write_text("3 4\n2 3\n2 4\n0 1\n0 2\n0 3\n0 4\n")

@@ -79,6 +79,24 @@ def test_stalled_disk_is_named_and_steps_are_stored_elsewhere(machine):
         wait_until(lambda: machine not in cluster.get_status()["slow_disks"])
 
 
+@pytest.mark.usefixtures("stalled_disk_library")
+@pytest.mark.parametrize("ranks", [[0], range(8)], ids=["one_rank", "all_ranks"])
+def test_steps_are_stored_on_the_last_two_healthy_disks(ranks):
+    with start_small_cluster(allow_faults=True) as cluster, cluster.connect(ranks) as client:
+        batches = make_batches(client, 300)
+        client.exchange(batches)
+        marker_paths = [cluster.state_dir / f"machines/{machine}/stalled" for machine in range(6)]
+        for path in marker_paths:
+            path.touch()
+        for _ in range(5):
+            result = client.exchange(batches)
+            assert_results_equal(result, batches)
+        assert_results_equal({rank: client.fetch(result.step, rank) for rank in ranks}, batches)
+        assert cluster.get_status()["member_count"] == 8
+        for path in marker_paths:
+            path.unlink()
+
+
 @pytest.mark.parametrize("lost_rack", [1, 2])
 def test_results_survive_the_loss_of_all_disks_of_a_rack(tmp_path, run_hulmesh, lost_rack):
     # Each host has a slice of the ring, so that every machine has a neighbor in its own rack.

@@ -1,4 +1,4 @@
-"""The part of a sparse graph that continues after one crash has a copy of each result."""
+"""The part of a sparse graph that continues after one crash can fetch each result."""
 
 import contextlib
 import os
@@ -92,6 +92,31 @@ def run_load(hosts, names):
             load.result()
 
 
+@pytest.mark.parametrize(
+    ("topology", "cut_links", "crashed_machine", "member_count"),
+    [
+        pytest.param("mesh:6x1x1", [], 2, 3, id="line"),
+        pytest.param("6x1x1", [(5, "+x")], 3, 3, id="ring_with_a_cut_link"),
+        pytest.param("mesh:4x2x1", [(5, "+x")], 2, 4, id="mesh_with_a_cut_link"),
+    ],
+)
+def test_crash_that_splits_the_graph_cuts_off_no_result(
+    topology, cut_links, crashed_machine, member_count
+):
+    with start_small_cluster(None, topology=topology, allow_faults=True) as cluster:
+        for machine, direction in cut_links:
+            cluster.inject_fault("cut_link", machine=machine, direction=direction)
+            wait_until(lambda: cluster.get_status()["down_links"])
+        with cluster.connect() as client:
+            ranks = client.ranks
+            result = client.exchange(make_batches(client, 10))
+        cluster.inject_fault("kill", machine=crashed_machine)
+        wait_for_takeover(cluster, member_count)
+        assert_fetchable(cluster, result, ranks)
+        wait_for_repairs(cluster)
+        assert cluster.get_status()["lost_result_count"] == 0
+
+
 @pytest.mark.parametrize("is_link_cut", [False, True])
 def test_crash_beside_drained_branches_cuts_off_no_result(run_hulmesh, tmp_path, is_link_cut):
     # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
@@ -138,8 +163,8 @@ def test_return_of_machines_after_a_crash_cuts_off_no_result():
         assert_fetchable(cluster, result, [0])
 
 
-def test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result(tmp_path):
-    # Machine 0 has the leaves 1-3, of which machine 1 is preferred.
+def test_crash_during_a_pause_of_one_branch_cuts_off_no_result(tmp_path):
+    # Machine 0 has the leaves 1-3.
     edges_path = write_edges(tmp_path, "0 1", "0 2", "0 3")
     with start_small_cluster(None, topology=edges_path, allow_faults=True) as cluster:
         with cluster.connect() as client:
@@ -201,7 +226,7 @@ def test_crash_of_a_rack_that_leaves_three_equal_parts_cuts_off_no_result(create
 
 
 def test_drain_under_load_finishes_on_four_hosts_in_alternating_racks(create_hosts):
-    # The crash of either rack leaves two equal parts, and two copies cannot cover all four.
+    # The crash of either rack leaves two equal parts.
     hosts = create_hosts(
         "--replicas=2",
         "--link-rate=unlimited",
@@ -218,7 +243,7 @@ def test_drain_under_load_finishes_on_four_hosts_in_alternating_racks(create_hos
 
 
 def test_operator_commands_pass_under_load_on_three_interleaved_racks(create_hosts):
-    # Each result needs three copies. Without syncs, no disk of a loaded host counts as slow.
+    # Without syncs, no disk of a loaded host counts as slow.
     options = {
         name: f"z={index} rack={index % 3}{' etcd' if index < 3 else ''}"
         for index, name in enumerate("abcdef")

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "control/membership/root_election.h"
-#include "topology/articulation_points.h"
 
 namespace hulmesh {
 namespace {
@@ -100,14 +99,7 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   if (!state_.is_member || component != read_component_) return kNever;
   const int member_count = state_.view.members.GetCount();
   const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
-  // Among several equal parts, only the preferred one has a copy of every result.
-  const MachineSet preferred_part =
-      FindPreferredPart(state_.config.topology, state_.view.members,
-                        [&](LinkId link) { return !state_.record.IsLive(link); });
-  const bool loses_tie =
-      component.GetCount() == preferred_part.GetCount() && component != preferred_part;
-  return first_read_time_ + (loses_tie ? 2 : 1) * kBridgeTimeout +
-         kMaxMinorityDelay * deficit / member_count;
+  return first_read_time_ + kBridgeTimeout + kMaxMinorityDelay * deficit / member_count;
 }
 
 void Leadership::EvaluateLinkStates() {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "control/plane/testing/test_cluster.h"
-#include "topology/articulation_points.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -330,8 +329,8 @@ TEST_F(SuspicionTest, MachineThatHearsNobodyCutsOffNoNeighbor) {
   EXPECT_FALSE(IsNeighborCutOff(MakeLinkId(13, 0)));
 }
 
-TEST(MembershipTieTest, PreferredOneOfThreeEqualBranchesContinues) {
-  // Machines 0 to 2 are the leaves of machine 3. Each rotation of its ports prefers another one.
+TEST(MembershipTieTest, ExactlyOneOfThreeEqualBranchesContinues) {
+  // Machines 0 to 2 are the leaves of machine 3. The rotation changes their ports on it.
   for (int rotation = 0; rotation < 3; ++rotation) {
     std::vector<Endpoint> endpoints(std::size_t{4} * kPortCount);
     for (MachineId leaf = 0; leaf < 3; ++leaf) {
@@ -345,12 +344,13 @@ TEST(MembershipTieTest, PreferredOneOfThreeEqualBranchesContinues) {
     ASSERT_TRUE(cluster.RunUntilSettled());
     cluster.StopMachine(3);
     cluster.RunFor(30s);
-    const MachineSet members = MachineSet::MakeFull(4);
-    const MachineId leaf = FindPreferredPart(topology, members).ToVector().at(0);
-    EXPECT_TRUE(cluster.machines[leaf]->state.IsServing()) << rotation;
-    EXPECT_THAT(cluster.machines[leaf]->state.view.members.ToVector(), ElementsAre(leaf));
-    EXPECT_THAT(ListContinuingParts(topology, members),
-                ElementsAre(cluster.machines[leaf]->state.view.members));
+    int serving_count = 0;
+    for (MachineId leaf = 0; leaf < 3; ++leaf) {
+      if (!cluster.machines[leaf]->state.IsServing()) continue;
+      ++serving_count;
+      EXPECT_THAT(cluster.machines[leaf]->state.view.members.ToVector(), ElementsAre(leaf));
+    }
+    EXPECT_EQ(serving_count, 1) << rotation;
   }
 }
 

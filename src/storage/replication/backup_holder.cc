@@ -25,6 +25,8 @@ void BackupHolder::EndEpoch() {
   deferred_confirmations_.clear();
   deferral_end_time_ = kNever;
   confirmations_.clear();
+  new_probes_.clear();
+  probes_.clear();
   for (auto& [call, copies] : copies_) {
     std::erase_if(copies, [](const PendingCopy& copy) { return !copy.number; });
     for (PendingCopy& copy : copies) {
@@ -53,6 +55,11 @@ void BackupHolder::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(copies_, registry_.jobs)) {
     for (const CopyNumber number : TakeSealedCopies(call)) catalog_.IdentifyCopy(number);
   }
+  const auto is_decided = [&](const Confirmation& probe) {
+    return registry_.jobs.IsDecided(probe.id.call);
+  };
+  std::erase_if(new_probes_, is_decided);
+  std::erase_if(probes_, is_decided);
   std::erase_if(requested_calls_, [&](const auto& entry) {
     return registry_.jobs.IsDecided({entry.first, entry.second});
   });
@@ -103,6 +110,20 @@ void BackupHolder::HandleInquiry(MachineId rank, const BackupInquiry& message) {
   }
 }
 
+// On a saturated device, a machine that has finished its own copies can sync one row quickly, so
+// the answer includes the disk time of those copies.
+void BackupHolder::HandleProbe(MachineId rank, const BackupProbe& message) {
+  Duration initial_busy_time = store_.GetLog().GetDiskBusyTime();
+  if (const auto found = copies_.find(message.id.call); found != copies_.end()) {
+    for (const PendingCopy& copy : found->second) {
+      if (copy.number && copy.is_in_epoch)
+        initial_busy_time = std::min(initial_busy_time, copy.initial_busy_time);
+    }
+  }
+  new_probes_.push_back({.rank = rank, .id = message.id, .initial_busy_time = initial_busy_time});
+  probe_write_time_ = {};
+}
+
 void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& message) {
   bool is_new = false;
   PendingCopy* copy = FindOrAddCopy(rank, message.id, is_new);
@@ -113,6 +134,7 @@ void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& 
 
 void BackupHolder::Poll(Time now) {
   RequestDueSync(now);
+  if (now >= probe_write_time_) WriteNewProbes(now);
   const auto send_status = [&](const Confirmation& confirmation, BackupStatus status) {
     const Duration busy_time = store_.GetLog().GetDiskBusyTime() - confirmation.initial_busy_time;
     peers_.SendBackupMessage(
@@ -125,23 +147,27 @@ void BackupHolder::Poll(Time now) {
   for (; !confirmations_.empty() && store_.GetLog().IsSynced(confirmations_.front().ticket);
        confirmations_.pop_front()) {
     send_status(confirmations_.front(), BackupStatus::kConfirmed);
-    report_time_ = {};
   }
-  if (now < GetReportTime()) return;
-  for (const Confirmation& confirmation : confirmations_) {
-    if (copies_.contains(confirmation.id.call)) send_status(confirmation, BackupStatus::kSyncing);
+  for (; !probes_.empty() && store_.GetLog().IsSynced(probes_.front().ticket);
+       probes_.pop_front()) {
+    send_status(probes_.front(), BackupStatus::kProbed);
   }
-  report_time_ = now + (now - confirmations_.front().request_time) / 4;
+  if (confirmations_.empty()) report_time_ = kNever;
+  if (now < report_time_) return;
+  report_time_ = kNever;
+  for (Confirmation& confirmation : confirmations_) {
+    if (!copies_.contains(confirmation.id.call)) continue;
+    if (now >= confirmation.report_time) {
+      send_status(confirmation, BackupStatus::kSyncing);
+      confirmation.report_time = now + (now - confirmation.request_time) / 4;
+    }
+    report_time_ = std::min(report_time_, confirmation.report_time);
+  }
 }
 
 Time BackupHolder::GetNextDeadline() const {
   if (has_deferral_changed_ && !deferred_confirmations_.empty()) return {};
-  return std::min(deferral_end_time_, GetReportTime());
-}
-
-Time BackupHolder::GetReportTime() const {
-  if (confirmations_.empty()) return kNever;
-  return std::max(report_time_, confirmations_.front().request_time + kSlowSyncTime);
+  return std::min({deferral_end_time_, probe_write_time_, report_time_});
 }
 
 BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const BackupId& id,
@@ -230,14 +256,30 @@ void BackupHolder::RequestDueSync(Time now) {
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
   if (!is_due) return;
   const SyncTicket ticket = store_.GetLog().RequestSync();
-  // The backoff of earlier reports must not delay the replacement of these copies.
   report_time_ = std::min(report_time_, now + kSlowSyncTime);
   for (Confirmation& confirmation : deferred_confirmations_) {
     confirmation.ticket = ticket;
     confirmation.request_time = now;
+    confirmation.report_time = now + kSlowSyncTime;
     confirmations_.push_back(confirmation);
   }
   deferred_confirmations_.clear();
+}
+
+// A sync without a write would not reach the disk. One row serves all new probes.
+void BackupHolder::WriteNewProbes(Time now) {
+  probe_write_time_ = kNever;
+  if (new_probes_.empty()) return;
+  const std::optional<SyncTicket> ticket = health_.WriteProbe(/*row_count=*/1);
+  if (!ticket) {
+    probe_write_time_ = now + kSlowSyncTime;
+    return;
+  }
+  for (Confirmation& probe : std::exchange(new_probes_, {})) {
+    probe.ticket = *ticket;
+    probe.request_time = now;
+    probes_.push_back(probe);
+  }
 }
 
 void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {

@@ -33,8 +33,9 @@ class BackupHolder {
   void HandleRow(MachineId rank, const BackupRow& message);
   void HandleSeal(MachineId rank, const BackupSeal& message);
   void HandleInquiry(MachineId rank, const BackupInquiry& message);
+  void HandleProbe(MachineId rank, const BackupProbe& message);
   void HandleCancellation(MachineId rank, const BackupCancellation& message);
-  // Confirms the copies that are synced, and reports those that wait long.
+  // Answers the seals and probes that are synced, and reports the seals that wait long.
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
@@ -58,6 +59,7 @@ class BackupHolder {
     BackupId id;
     Duration initial_busy_time{};
     Time request_time{};  // Of its sync.
+    Time report_time{};   // Of the next kSyncing.
   };
 
   // Returns nullptr if the call is decided.
@@ -69,7 +71,7 @@ class BackupHolder {
   void SealIfComplete(PendingCopy& copy, const BackupId& id);
   [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
   void RequestDueSync(Time now);
-  [[nodiscard]] Time GetReportTime() const;
+  void WriteNewProbes(Time now);
   // For a copy that has not got its space.
   void RefuseCopy(PendingCopy& copy, const BackupId& id);
   void DropRows(PendingCopy& copy);
@@ -90,7 +92,10 @@ class BackupHolder {
   bool has_deferral_changed_ = false;
   Time deferral_end_time_ = kNever;  // While they only wait for other copies of the same call.
   std::deque<Confirmation> confirmations_;
-  Time report_time_{};
+  Time report_time_ = kNever;             // No later than the earliest of `confirmations_`.
+  std::vector<Confirmation> new_probes_;  // Not yet written.
+  Time probe_write_time_ = kNever;
+  std::deque<Confirmation> probes_;
 };
 
 }  // namespace hulmesh

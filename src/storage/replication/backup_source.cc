@@ -1,7 +1,7 @@
 #include "storage/replication/backup_source.h"
 
 #include <algorithm>
-#include <iterator>
+#include <cmath>
 #include <utility>
 
 #include "storage/replication/decided_calls.h"
@@ -18,11 +18,20 @@ constexpr std::size_t kRowMessageHeadBytes = 46;
 // one something to free.
 constexpr int kMinReclamationCount = 2;
 constexpr int kMaxReclamationCount = 8;
-// Of full or slow holders, after which a backup leaves its missing crash domains to a repair. Each
-// costs a round trip or a sync's timeout, and the avoidance of the first would expire meanwhile.
-constexpr int kMaxFailedHolderCount = 3;
+// A further copy costs a disk about the time that it, or another one, has needed for the same call.
+// That time is long on a saturated device that machines share, where the copy would only add load.
+constexpr int kSlowFactor = 2;
+// Until a holder has confirmed, a copy is assumed to take this many times as long as a probe. On a
+// saturated device, a probe of an idle machine waits only for one request of each writer.
+constexpr int kCopyToProbeRatio = 32;
 // Writing this much costs a disk about as much as a sync does.
 constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
+
+// Returns the limit for the probes of one backup: 2 after 0.2 s, 25 after 2 s, 4,096 after 32 s.
+int GetProbeBudget(Duration wait) {
+  const double base = 1 + 2 * std::chrono::duration<double>(wait).count();
+  return static_cast<int>(std::min<double>(std::ceil(base * base), kMaxMachineCount));
+}
 
 }  // namespace
 
@@ -32,11 +41,23 @@ bool BackupSource::Backup::IsConfirmed() const {
              holders, [](const Holder& holder) { return holder.state == HolderState::kConfirmed; });
 }
 
+Duration BackupSource::Backup::GetOverdueWait() const {
+  return shortest_disk_time ? std::max(kSlowSyncTime, kSlowFactor * *shortest_disk_time)
+                            : kDiskTimeout;
+}
+
+bool BackupSource::Backup::HasFastProbe(MachineId machine, Duration wait) const {
+  const auto found = probe_results.find(machine);
+  if (found == probe_results.end()) return false;
+  const Duration copy_time =
+      shortest_disk_time.value_or(kCopyToProbeRatio * found->second.sync_wait);
+  return kSlowFactor * std::max(copy_time, found->second.disk_time) <= wait;
+}
+
 std::vector<MachineId> BackupSource::Backup::ListHolders() const {
   std::vector<MachineId> machines;
-  for (const Holder& holder : holders) {
-    if (!holder.is_replaced) machines.push_back(holder.machine);
-  }
+  machines.reserve(holders.size());
+  for (const Holder& holder : holders) machines.push_back(holder.machine);
   return machines;
 }
 
@@ -69,7 +90,8 @@ void BackupSource::EndEpoch() {
   std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
   for (auto& [call, backup] : backups_) {
     backup.full_disks = {};
-    backup.failed_holder_count = 0;
+    backup.probed_machines = {};
+    backup.probe_results.clear();
     backup.is_awaiting_space = false;
     for (Holder& holder : backup.holders) holder.state = HolderState::kAwaitingInventory;
   }
@@ -80,6 +102,7 @@ void BackupSource::BeginEpoch() {
   is_active_ = true;
   for (auto& [call, backup] : backups_) {
     if (backup.failure) continue;
+    std::ranges::stable_sort(backup.holders, {}, &Holder::is_overdue);
     const std::vector<MachineId> previous_holders = backup.ListHolders();
     backup.holders.clear();
     const bool has_holders = AddHolders(backup, HolderState::kAwaitingInventory, previous_holders);
@@ -97,6 +120,13 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
   const auto found = backups_.find(reply.id.call);
   if (found == backups_.end() || found->second.id.attempt != reply.id.attempt) return;
   Backup& backup = found->second;
+  const Duration wait = std::chrono::milliseconds(reply.sync_milliseconds);
+  const Duration disk_time =
+      std::max<Duration>(wait, std::chrono::milliseconds(reply.disk_milliseconds));
+  if (reply.status == BackupStatus::kProbed) {
+    backup.probe_results.emplace(sender, ProbeResult{wait, disk_time});
+    return ReplaceOverdueHolders(backup);
+  }
   const auto holder = std::ranges::find(backup.holders, sender, &Holder::machine);
   if (holder == backup.holders.end() || holder->state == HolderState::kConfirmed) return;
 
@@ -108,16 +138,21 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
     holder->state = HolderState::kStreaming;
     SendMissingRows(backup, sender, reply.token_bitmap);
   } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
-    const Duration wait = std::chrono::milliseconds(reply.sync_milliseconds);
-    const bool is_slow = slow_disks_.RecordSyncWait(sender, wait, backup.shortest_disk_time);
+    if (std::exchange(holder->disk_milliseconds, reply.disk_milliseconds) !=
+        reply.disk_milliseconds)
+      holder->progress_wait = wait;
+    holder->sync_wait = backup.shortest_disk_time ? wait : wait - holder->progress_wait;
+    if (wait >= kDiskTimeout) slow_disks_.ListDisk(sender);
+    const bool is_late = holder->sync_wait >= backup.GetOverdueWait();
+    if (is_late && backup.shortest_disk_time) slow_disks_.AvoidDisk(sender);
     if (reply.status == BackupStatus::kConfirmed) {
-      const Duration disk_time =
-          std::max<Duration>(wait, std::chrono::milliseconds(reply.disk_milliseconds));
       backup.shortest_disk_time =
           std::min(disk_time, backup.shortest_disk_time.value_or(disk_time));
-      ConfirmHolder(backup, *holder);
-    } else if (reply.status == BackupStatus::kSyncing && is_slow) {
-      ReplaceSlowHolder(backup, *holder, wait);
+      *holder = {sender, HolderState::kConfirmed};
+      ConfirmIfComplete(backup);
+    } else {
+      holder->is_overdue |= is_late && holder->sync_wait >= holder->previous_wait;
+      ReplaceOverdueHolders(backup);
     }
   }
 }
@@ -221,22 +256,12 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
   std::vector<MachineId> candidates = SortNearbyCandidates(backup);
   candidates.insert(candidates.begin(), preferred_holders.begin(), preferred_holders.end());
   while (!policy_.IsSufficient(backup.ListHolders())) {
-    const auto holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/true);
+    const auto holder = policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
+                                             {backup.full_disks, slow_disks_.GetAvoidedDisks()});
     if (!holder) return false;
-    AddHolder(backup, *holder, state);
+    AddHolder(backup, {*holder, state});
   }
-  AddCrashDomainHolders(backup, state, candidates);
   return true;
-}
-
-void BackupSource::AddCrashDomainHolders(Backup& backup, HolderState state,
-                                         std::span<const MachineId> first_candidates) {
-  if (backup.failed_holder_count >= kMaxFailedHolderCount) return;
-  while (policy_.LacksCrashDomain(backup.ListHolders())) {
-    const auto holder = SelectHolder(backup, first_candidates, /*accepts_slow_disk=*/false);
-    if (!holder || !policy_.AddsCrashDomain(backup.ListHolders(), *holder)) return;
-    AddHolder(backup, *holder, state);
-  }
 }
 
 std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {
@@ -251,83 +276,66 @@ std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) 
   return candidates;
 }
 
-std::optional<MachineId> BackupSource::SelectHolder(const Backup& backup,
-                                                    std::span<const MachineId> first_candidates,
-                                                    bool accepts_slow_disk) const {
-  return policy_.SelectHolder(backup.ListHolders(), first_candidates, all_candidates_,
-                              {backup.full_disks, slow_disks_.ListAvoidedDisks()},
-                              accepts_slow_disk);
+void BackupSource::AddHolder(Backup& backup, const Holder& holder) {
+  backup.holders.push_back(holder);
+  if (is_active_ && holder.state == HolderState::kAwaitingInventory) {
+    peers_.SendBackupMessage(holder.machine, BackupInquiry{backup.id, backup.description.row_count,
+                                                           slow_disks_.IsAvoided(holder.machine)});
+  }
 }
 
-std::optional<MachineId> BackupSource::SelectReplacement(const Backup& backup,
-                                                         MachineId slow_holder) const {
+void BackupSource::ReplaceOverdueHolders(Backup& backup) {
+  if (backup.is_awaiting_space) return;
+  std::vector<MachineId> machines = backup.ListHolders();
+  for (const Holder& holder : std::vector(backup.holders)) {
+    if (!holder.is_overdue) continue;
+    std::erase(machines, holder.machine);
+    if (policy_.IsSufficient(machines)) continue;
+    machines.push_back(
+        AddReplacement(backup, machines, holder.GetTotalWait()).value_or(holder.machine));
+  }
+}
+
+std::optional<MachineId> BackupSource::AddReplacement(Backup& backup,
+                                                      std::span<const MachineId> other_holders,
+                                                      Duration wait) {
   const std::vector<MachineId> candidates = SortNearbyCandidates(backup);
-  std::vector<MachineId> slow_disks = slow_disks_.ListAvoidedDisks();
-  std::ranges::copy_if(all_candidates_, std::back_inserter(slow_disks), [&](MachineId machine) {
-    return config_.host_indexes.empty() ||
-           config_.host_indexes[machine] == config_.host_indexes[slow_holder];
-  });
-  const std::optional<MachineId> holder =
-      policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
-                           {backup.full_disks, slow_disks}, /*accepts_slow_disk=*/false);
-  return holder ? holder : SelectHolder(backup, candidates, /*accepts_slow_disk=*/false);
-}
-
-void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState state) {
-  const auto replaced = std::ranges::find(backup.holders, machine, &Holder::machine);
-  if (replaced != backup.holders.end()) {
-    replaced->is_replaced = false;
-    return;
+  const MachineSet holders(backup.ListHolders());
+  // SelectHolder prefers the hosts without such a disk.
+  DiskConditions disks{backup.full_disks, slow_disks_.GetAvoidedDisks()};
+  for (const Holder& holder : backup.holders) {
+    if (holder.is_overdue) disks.slow_disks.Insert(holder.machine);
   }
-  backup.holders.push_back({machine, state});
-  if (is_active_ && state == HolderState::kAwaitingInventory) {
-    peers_.SendBackupMessage(machine, BackupInquiry{backup.id, backup.description.row_count,
-                                                    slow_disks_.IsAvoided(machine)});
-  }
-}
-
-void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder, Duration sync_wait) {
-  if (policy_.IsSufficient(backup.ListConfirmedHolders())) {
-    holder.is_replaced = true;
-    ++backup.failed_holder_count;
-    return ConfirmIfComplete(backup);
-  }
-  // On a shared device, each further copy would slow all the others.
-  const int max_replacement_count = sync_wait < kDiskTimeout ? 1 : kMaxFailedHolderCount;
-  const auto is_replaced_on_same_host = [&](const Holder& other) {
-    const std::vector<std::uint16_t>& hosts = config_.host_indexes;
-    return other.is_replaced && (hosts.empty() || hosts[other.machine] == hosts[holder.machine]);
+  const auto select_holder = [&](const MachinePredicate& is_allowed) {
+    return policy_.SelectHolder(
+        other_holders, candidates, all_candidates_, disks,
+        [&](MachineId machine) { return !holders.Contains(machine) && is_allowed(machine); });
   };
-  if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, is_replaced_on_same_host) ||
-      std::ranges::count_if(backup.holders, &Holder::is_replaced) >= max_replacement_count) {
-    return;
+  const std::optional<MachineId> replacement =
+      select_holder([&](MachineId machine) { return backup.HasFastProbe(machine, wait); });
+  if (replacement) {
+    AddHolder(backup, {.machine = *replacement, .previous_wait = wait});
+    return replacement;
   }
-  holder.is_replaced = true;
-  if (const std::optional<MachineId> machine = SelectReplacement(backup, holder.machine)) {
-    AddHolder(backup, *machine, HolderState::kAwaitingInventory);
-  } else {
-    holder.is_replaced = false;
+  while (backup.probed_machines.GetCount() < GetProbeBudget(wait)) {
+    disks.slow_disks = disks.slow_disks | backup.probed_machines;
+    const std::optional<MachineId> candidate =
+        select_holder([&](MachineId machine) { return !backup.probed_machines.Contains(machine); });
+    if (!candidate) break;
+    backup.probed_machines.Insert(*candidate);
+    peers_.SendBackupMessage(*candidate, BackupProbe{backup.id});
   }
-}
-
-void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
-  holder = {holder.machine, HolderState::kConfirmed};
-  ConfirmIfComplete(backup);
+  return std::nullopt;
 }
 
 void BackupSource::ConfirmIfComplete(Backup& backup) {
-  const std::vector<MachineId> confirmed_holders = backup.ListConfirmedHolders();
-  if (!policy_.IsSufficient(confirmed_holders)) return;
+  std::vector<MachineId> kept_holders = backup.ListConfirmedHolders();
+  if (!policy_.IsSufficient(kept_holders)) return;
   backup.is_awaiting_space = false;
-  AddCrashDomainHolders(backup, HolderState::kAwaitingInventory, /*first_candidates=*/{});
-  const auto is_awaited = [&](const Holder& holder) {
-    return holder.state != HolderState::kConfirmed && !holder.is_replaced &&
-           policy_.AddsCrashDomain(confirmed_holders, holder.machine);
-  };
-  if (std::ranges::any_of(backup.holders, is_awaited)) return;
-  std::erase_if(backup.holders, [&](const Holder& other) {
-    if (other.state == HolderState::kConfirmed) return false;
-    peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id, other.is_replaced});
+  std::ignore = policy_.ExtractSurplusHolders(peers_.GetMachine(), kept_holders);
+  std::erase_if(backup.holders, [&](const Holder& holder) {
+    if (std::ranges::count(kept_holders, holder.machine) > 0) return false;
+    peers_.SendBackupMessage(holder.machine, BackupCancellation{backup.id, holder.is_overdue});
     return true;
   });
   changed_calls_.push_back(backup.id.call);
@@ -335,15 +343,17 @@ void BackupSource::ConfirmIfComplete(Backup& backup) {
 
 void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
                                          const BackupReply& reply) {
-  ++backup.failed_holder_count;
   if (reply.status == BackupStatus::kDiskSlow) {
     slow_disks_.AvoidDisk(machine);
+    // A probe is too small to show a capped bandwidth, so the refusal outweighs it.
+    backup.probe_results[machine].disk_time = kDiskTimeout;
   } else {
     backup.full_disks.Insert(machine);
     backup.last_full_disk = machine;
     backup.free_bytes = reply.free_bytes;
   }
-  if (!backup.is_awaiting_space) CompleteHolders(backup);
+  if (!backup.is_awaiting_space) RestoreHolders(backup);
+  ReplaceOverdueHolders(backup);
 }
 
 void BackupSource::RequestSpace(Backup& backup) {
@@ -357,14 +367,14 @@ void BackupSource::RequestSpace(Backup& backup) {
     backup.may_get_space = backup.reclamation_count <
                            (reply.has_freed_space ? kMaxReclamationCount : kMinReclamationCount);
     backup.full_disks = {};
-    CompleteHolders(backup);
+    RestoreHolders(backup);
   };
   peers_.SendRequest(peers_.GetRoot(),
                      ReclaimRequest{store_.GetRequiredBytes(backup.description.row_count)},
                      retry_holders);
 }
 
-void BackupSource::CompleteHolders(Backup& backup) {
+void BackupSource::RestoreHolders(Backup& backup) {
   if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
   if (backup.may_get_space) return RequestSpace(backup);
   CancelHolders(backup);

@@ -12,7 +12,9 @@
 namespace hulmesh {
 
 // Selects the holders of this rank's results, streams the rows to them and collects their
-// confirmations. The methods that ResultWriter also has have its contracts.
+// confirmations. An overdue holder gets a replacement whose disk has answered a probe, and the
+// first `copy_count` confirmations in distinct failure domains win; see journal/slow-disks.md. The
+// methods that ResultWriter also has have its contracts.
 class BackupSource {
  public:
   struct Dependencies {
@@ -50,7 +52,21 @@ class BackupSource {
   struct Holder {
     MachineId machine = 0;
     HolderState state = HolderState::kAwaitingInventory;
-    bool is_replaced = false;  // It is slow, and is cancelled if its replacement confirms first.
+    // The wait of its seal for the sync. Until a holder has confirmed, only the part since its disk
+    // last completed a write counts, because a saturated device is slow but does not stall.
+    Duration sync_wait{};
+    Duration progress_wait{};             // The wait at which `disk_milliseconds` last changed.
+    std::uint32_t disk_milliseconds = 0;  // As last reported.
+    // For a replacement, the wait of the holder that it replaces. It is not overdue sooner, so the
+    // number of further copies is logarithmic in the total wait.
+    Duration previous_wait{};
+    bool is_overdue = false;
+
+    [[nodiscard]] Duration GetTotalWait() const { return previous_wait + sync_wait; }
+  };
+  struct ProbeResult {
+    Duration sync_wait{};
+    Duration disk_time{};  // Includes the machine's copies of the same call.
   };
   struct Backup {
     ResultDescription description;
@@ -60,7 +76,8 @@ class BackupSource {
     ResultSummary summary;
     std::vector<Holder> holders;
     MachineSet full_disks;
-    int failed_holder_count = 0;  // Those that were full or slow in this epoch.
+    MachineSet probed_machines;
+    std::map<MachineId, ProbeResult> probe_results;  // Of those that have answered.
     MachineId last_full_disk = kNoMachine;
     std::uint64_t free_bytes = 0;                // Of `last_full_disk`.
     int reclamation_count = 0;                   // That it has requested.
@@ -73,7 +90,11 @@ class BackupSource {
 
     [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
     [[nodiscard]] bool IsConfirmed() const;
-    // Leaves out those that are replaced.
+    // Returns the wait for a sync after which a holder is overdue.
+    [[nodiscard]] Duration GetOverdueWait() const;
+    // Returns whether `machine` has answered a probe, and would need far less than `wait` for a
+    // copy.
+    [[nodiscard]] bool HasFastProbe(MachineId machine, Duration wait) const;
     [[nodiscard]] std::vector<MachineId> ListHolders() const;
     [[nodiscard]] std::vector<MachineId> ListConfirmedHolders() const;
   };
@@ -82,28 +103,20 @@ class BackupSource {
   // there are not enough usable machines.
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
                                 std::span<const MachineId> preferred_holders = {});
-  // Adds a holder, beyond `copy_count`, in each crash domain that lacks one and has a disk that is
-  // neither full nor slow, unless too many holders have failed. Requires sufficient holders.
-  void AddCrashDomainHolders(Backup& backup, HolderState state,
-                             std::span<const MachineId> first_candidates);
   [[nodiscard]] std::vector<MachineId> SortNearbyCandidates(const Backup& backup) const;
-  [[nodiscard]] std::optional<MachineId> SelectHolder(const Backup& backup,
-                                                      std::span<const MachineId> first_candidates,
-                                                      bool accepts_slow_disk) const;
-  // Prefers another host to the crash domain of `slow_holder`, since machines often share a disk
-  // and a second replacement waits for kDiskTimeout.
-  [[nodiscard]] std::optional<MachineId> SelectReplacement(const Backup& backup,
-                                                           MachineId slow_holder) const;
-  void AddHolder(Backup& backup, MachineId machine, HolderState state);
+  void AddHolder(Backup& backup, const Holder& holder);
   void ReplaceRefusingHolder(Backup& backup, MachineId machine, const BackupReply& reply);
   // Adds holders until they suffice, or else has space reclaimed for them, or else fails the
   // backup.
-  void CompleteHolders(Backup& backup);
+  void RestoreHolders(Backup& backup);
   void RequestSpace(Backup& backup);
-  void ReplaceSlowHolder(Backup& backup, Holder& holder, Duration sync_wait);
-  void ConfirmHolder(Backup& backup, Holder& holder);
-  // Cancels the unconfirmed holders if the confirmed ones suffice, and no holder that is not
-  // replaced would add a crash domain.
+  void ReplaceOverdueHolders(Backup& backup);
+  // Adds a holder that completes `other_holders`, and returns it, if a probe has shown a disk that
+  // is fast in comparison with `wait`. Otherwise sends further probes.
+  [[nodiscard]] std::optional<MachineId> AddReplacement(Backup& backup,
+                                                        std::span<const MachineId> other_holders,
+                                                        Duration wait);
+  // If the confirmed holders suffice, keeps `copy_count` of them and cancels all others.
   void ConfirmIfComplete(Backup& backup);
   void CancelHolders(Backup& backup);
   [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);

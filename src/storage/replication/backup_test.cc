@@ -425,7 +425,7 @@ TEST(BackupTest, KnownSlowDiskTakesACopyWhenTheOthersAreFull) {
 }
 
 TEST(BackupTest, RepairAvoidsAKnownSlowDisk) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
+  TestStoreCluster cluster;
   DetectSlowDisk(cluster);
   cluster.Kill(0);
   cluster.BeginEpoch();
@@ -466,17 +466,17 @@ TEST(BackupTest, SlowDiskOfTheOnlyOtherHostIsAwaitedAndNamed) {
 TEST(BackupTest, EquallySlowDisksGetNoFurtherCopies) {
   TestStoreCluster cluster;
   const CallId call = cluster.GetNextCall(cluster.CreateJob());
-  cluster.machines[0].disk.SetSyncDelay(std::chrono::seconds(3));
+  for (auto& machine : cluster.machines) machine.disk.SetSyncDelay(std::chrono::seconds(3));
   cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(5));
   cluster.StoreResults(call, 0, 50);
+  cluster.backup_bytes = 0;
   cluster.Run(std::chrono::seconds(5));
   EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
-  EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(0, 1));
-  for (const MachineId id : {2, 3})
-    EXPECT_THAT(ListDurableCopies(cluster.machines[id].disk), IsEmpty());
+  EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(cluster.backup_bytes, 0U);
 }
 
-TEST(BackupTest, SlowReplacementIsNotReplacedAgain) {
+TEST(BackupTest, SlowHolderIsNotReplacedByAnEquallySlowOne) {
   TestStoreCluster cluster;
   const CallId call = cluster.GetNextCall(cluster.CreateJob());
   for (const MachineId id : {1, 2, 3}) {
@@ -484,7 +484,7 @@ TEST(BackupTest, SlowReplacementIsNotReplacedAgain) {
   }
   cluster.StoreResults(call, 0, 50);
   cluster.Run(std::chrono::seconds(9));
-  EXPECT_EQ(cluster.GetState(call, 0).awaited_holders.GetCount(), 2);
+  EXPECT_THAT(cluster.GetState(call, 0).awaited_holders.ToVector(), ElementsAre(1));
   cluster.Run(std::chrono::seconds(1));
   EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
 }

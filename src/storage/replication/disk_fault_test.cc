@@ -86,7 +86,7 @@ TEST(DiskFaultTest, FetchWaitsForTheFirstOfTwoStalledHoldersToRecover) {
 }
 
 TEST(DiskFaultTest, RepairLeavesATargetWhoseSyncIsStalledAndTheStatusNamesIt) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
+  TestStoreCluster cluster;
   const StepId step = StoreOneResult(cluster);
   cluster.Kill(1);
   cluster.machines[2].disk.SetSyncDelay(std::chrono::hours(1));

@@ -23,6 +23,19 @@ void DiskHealth::MarkSlow(std::uint32_t row_count) {
       std::max<std::size_t>(1, std::min<std::size_t>(row_count, kMaxProbeBytes / row_bytes_));
 }
 
+std::optional<SyncTicket> DiskHealth::WriteProbe(std::uint32_t row_count) {
+  if (const std::optional<CopyNumber> number = store_.BeginCopy(row_count, AllocationWait::kNone)) {
+    const Bytes row(row_bytes_);
+    for (std::uint32_t index = 0; index < row_count; ++index) {
+      if (!store_.AppendRow(*number, {.token_index = index, .bytes = row})) break;
+    }
+    store_.DropCopy(*number);
+  } else if (store_.GetLog().IsAllocating() && !store_.GetLog().HasLastAllocationFailed()) {
+    return std::nullopt;
+  }
+  return store_.GetLog().RequestSync();
+}
+
 void DiskHealth::Poll(Time now) {
   now_ = now;
   if (now >= GetProbeTime()) StartProbe();
@@ -41,21 +54,13 @@ Time DiskHealth::GetProbeTime() const {
   return is_slow_ && !probe_ && !store_.GetLog().IsSyncing() ? probe_time_ : kNever;
 }
 
-// A small sync says nothing about a disk whose bandwidth is capped, so the probe has rows. On a
-// full disk it has none.
+// A small sync says nothing about a disk whose bandwidth is capped, so the probe has rows.
 void DiskHealth::StartProbe() {
-  if (const std::optional<CopyNumber> number =
-          store_.BeginCopy(probe_row_count_, AllocationWait::kNone)) {
-    const Bytes row(row_bytes_);
-    for (std::uint32_t index = 0; index < probe_row_count_; ++index) {
-      if (!store_.AppendRow(*number, {.token_index = index, .bytes = row})) break;
-    }
-    store_.DropCopy(*number);
-  } else if (store_.GetLog().IsAllocating() && !store_.GetLog().HasLastAllocationFailed()) {
+  if (const std::optional<SyncTicket> ticket = WriteProbe(probe_row_count_)) {
+    probe_ = {*ticket, now_};
+  } else {
     probe_time_ = now_ + kSlowSyncTime;
-    return;
   }
-  probe_ = {store_.GetLog().RequestSync(), now_};
 }
 
 }  // namespace hulmesh

@@ -24,6 +24,9 @@ class DiskHealth {
   [[nodiscard]] bool IsStalled() const {
     return now_ >= store_.GetLog().GetSyncDeadline(kDiskTimeout);
   }
+  // Writes a dummy copy of `row_count` rows, or none on a full disk, and requests its sync. Returns
+  // std::nullopt while the log waits for a file; try again after kSlowSyncTime.
+  [[nodiscard]] std::optional<SyncTicket> WriteProbe(std::uint32_t row_count);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 

@@ -25,7 +25,7 @@ TEST(RepairTest, ResultsSurviveSuccessiveDiskLosses) {
 }
 
 TEST(RepairTest, ResultCountsAsUnderReplicatedUntilItsNewCopyIsSynced) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
+  TestStoreCluster cluster;
   cluster.CommitStep(cluster.CreateJob(), {0});
   cluster.Run();
   cluster.Kill(1);
@@ -173,74 +173,8 @@ TEST(RepairTest, MachineThatLagsBehindTheLogDoesNotCallAStepUndecided) {
   EXPECT_EQ(cluster.TakeFetched(3).value().reply.status, FetchStatus::kOk);
 }
 
-TEST(RepairTest, PartOfALineThatContinuesAfterACrashHasEveryResult) {
-  for (const int length : {4, 5}) {
-    const std::vector<MachineId> ranks = MachineSet::MakeFull(length).ToVector();
-    // The lower or the upper part continues.
-    for (const auto& [begin, end] : {std::pair(0, 2), {length - 2, length}}) {
-      TestStoreCluster cluster(MakeTestConfig(fmt::format("mesh:{}x1x1", length)));
-      const StepId step = cluster.CommitStep(cluster.CreateJob(), ranks);
-      for (const MachineId id : ranks) {
-        if (id < begin || id >= end) cluster.Kill(id);
-      }
-      cluster.BeginEpoch();
-      for (const MachineId rank : ranks) {
-        EXPECT_EQ(cluster.GetFetchStatus(begin, step, rank), FetchStatus::kOk) << rank;
-      }
-    }
-  }
-}
-
-TEST(RepairTest, CrashAfterAnotherMachineHasLeftCutsOffNoResult) {
-  TestStoreCluster cluster(MakeTestConfig("mesh:3x3x1"));
-  const JobId job = cluster.CreateJob();
-  const StepId repaired_step = cluster.CommitStep(job, {0});
-  cluster.Kill(1);
-  cluster.BeginEpoch();
-  cluster.Run();
-  ASSERT_EQ(cluster.GetCounts(), ResultCounts());
-  const StepId new_step = cluster.CommitStep(job, {0});
-  // Machine 3 is the only neighbor that machine 0 has left.
-  for (const MachineId id : {0, 3}) cluster.Kill(id);
-  cluster.BeginEpoch();
-  for (const StepId step : {repaired_step, new_step}) {
-    EXPECT_EQ(cluster.GetFetchStatus(8, step, 0), FetchStatus::kOk) << step;
-  }
-}
-
-TEST(RepairTest, CrashWhileALinkIsDownCutsOffNoResult) {
-  TestStoreCluster cluster(MakeTestConfig("mesh:3x3x1"));
-  cluster.machines[0].live_ports &= ~(1U << ParseDirection("+y"));
-  cluster.machines[3].live_ports &= ~(1U << ParseDirection("-y"));
-  cluster.BeginEpoch();
-  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
-  for (const MachineId id : {0, 1}) cluster.Kill(id);
-  cluster.BeginEpoch();
-  EXPECT_EQ(cluster.GetFetchStatus(8, step, 0), FetchStatus::kOk);
-}
-
-TEST(RepairTest, CrashDomainOfABrokenRingWaitsForAFastDisk) {
-  TestStoreCluster cluster;
-  cluster.machines[1].disk.SetStalled(true);
-  const CallId call = cluster.GetNextCall(cluster.CreateJob());
-  cluster.StoreResults(call, 0, 3000);
-  cluster.Run(std::chrono::seconds(10));
-  ASSERT_TRUE(cluster.GetState(call, 0).is_confirmed);
-  const StepId step = cluster.Decide(call, {0});
-  cluster.Kill(0);
-  cluster.BeginEpoch();
-  cluster.Run(std::chrono::seconds(10));
-  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 1U);
-  cluster.machines[1].disk.SetStalled(false);
-  cluster.Run(std::chrono::minutes(5));
-  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 0U);
-  for (const MachineId id : {2, 3}) cluster.Kill(id);
-  cluster.BeginEpoch();
-  EXPECT_EQ(cluster.GetFetchStatus(1, step, 0), FetchStatus::kOk);
-}
-
 TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHaveDisplaced) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
+  TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();
   for (int step = 0; step < 3; ++step) cluster.CommitStep(job, {0, 2});
   ResultRetention recovered_retention = cluster.registry.results;
@@ -261,27 +195,6 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   EXPECT_EQ(cluster.GetFetchStatus(0, 2, 0), FetchStatus::kLost);
   // Without a receipt of rank 0, nothing says that its steps 0 and 1 have expired.
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 3, 0}));
-}
-
-TEST(RepairTest, CopiesInOneHalfOfALineAreRepairedWhenTheOtherHalfReturns) {
-  TestStoreCluster cluster(MakeTestConfig("mesh:8x1x1"));
-  for (MachineId id = 4; id < 8; ++id) cluster.Kill(id);
-  cluster.BeginEpoch();
-  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
-  cluster.Run();
-  for (MachineId id = 4; id < 8; ++id) {
-    cluster.Start(id);
-    cluster.machines[id].disk.SetCapacity(0);
-  }
-  cluster.BeginEpoch();
-  cluster.Run(std::chrono::seconds(5));
-  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0, 1}));
-  cluster.machines[5].disk.SetCapacity(10000000);
-  cluster.Run(std::chrono::seconds(2));
-  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
-  for (MachineId id = 0; id < 3; ++id) cluster.Kill(id);
-  cluster.BeginEpoch();
-  EXPECT_EQ(cluster.GetFetchStatus(7, step, 0), FetchStatus::kOk);
 }
 
 }  // namespace

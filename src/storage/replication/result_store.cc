@@ -253,10 +253,7 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void UpdateHolderPolicy() {
-    const EpochRecord& record = registry_.epochs.GetLatestRecord();
-    policy_.SetMembers(peers_.GetMemberSet(), record.drained, [&](LinkId link) {
-      return record.epoch == peers_.GetEpoch() && !record.IsLive(link);
-    });
+    policy_.SetMembers(peers_.GetMemberSet(), registry_.epochs.GetLatestRecord().drained);
   }
 
   void OpenLog() {
@@ -451,6 +448,8 @@ class ReplicatedResultStore final : public ResultStore {
         return holder_.HandleReservation(sender, reader.Take<BackupReservation>());
       case StorageMessageType::kBackupInquiry:
         return holder_.HandleInquiry(sender, reader.Take<BackupInquiry>());
+      case StorageMessageType::kBackupProbe:
+        return holder_.HandleProbe(sender, reader.Take<BackupProbe>());
       case StorageMessageType::kBackupCancellation:
         return holder_.HandleCancellation(sender, reader.Take<BackupCancellation>());
       case StorageMessageType::kLookupRequest:

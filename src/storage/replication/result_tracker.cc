@@ -222,12 +222,11 @@ void ResultTracker::ClassifyResult(ResultId id, const Result* result) {
   SetMembership(memberless_results_, id, is_memberless);
   SetMembership(unsearched_results_, id, is_memberless && !result->is_searched);
   SetMembership(lost_results_, id, result != nullptr && !has_copy);
-  const bool lacks_crash_domain = has_copy && policy_.LacksCrashDomain(result->holders);
   SetMembership(under_replicated_results_, id,
-                has_copy && (lacks_crash_domain || !policy_.IsFullyReplicated(result->holders)));
-  SetMembership(repair_queue_, id,
-                has_copy && (lacks_crash_domain || !policy_.IsSufficient(result->holders)) &&
-                    !repairs_in_flight_.contains(id));
+                has_copy && !policy_.IsFullyReplicated(result->holders));
+  SetMembership(
+      repair_queue_, id,
+      has_copy && !policy_.IsSufficient(result->holders) && !repairs_in_flight_.contains(id));
   postponed_repairs_.erase(id);
   if (has_copy && std::ssize(result->holders) > config_.copy_count)
     surplus_remover_.QueueResult(id);
@@ -319,11 +318,8 @@ bool ResultTracker::RequestRepair(ResultId id) {
   if (candidates.empty()) candidates = ListHolderCandidates(config_, id.rank);
   const auto& [job, result] = results_.GetEntries().at(id);
   const std::optional<MachineId> target = policy_.SelectHolder(
-      result.holders, {}, candidates, {full_disks_, slow_disks_.ListAvoidedDisks()},
-      /*accepts_slow_disk=*/true);
-  // A copy that adds nothing would be dropped as surplus.
-  if (!target ||
-      (policy_.IsSufficient(result.holders) && !policy_.AddsCrashDomain(result.holders, *target))) {
+      result.holders, {}, candidates, {full_disks_, slow_disks_.GetAvoidedDisks()});
+  if (!target) {
     if (!full_disks_.IsEmpty() && !std::exchange(is_reclaiming_, true)) {
       peers_.SendRequest(peers_.GetRoot(),
                          ReclaimRequest{store_.GetRequiredBytes(result.token_count)},

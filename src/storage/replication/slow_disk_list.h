@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
+#include "base/machine_set.h"
 #include "base/types.h"
 
 namespace hulmesh {
@@ -11,16 +11,15 @@ namespace hulmesh {
 // The disks that have recently delayed or refused the copies that this machine has asked for.
 class SlowDiskList {
  public:
-  // Takes the time for which a seal has waited on `machine`, and the shortest in which another disk
-  // has written and synced the same copy. Returns true if a further holder is likely to be faster.
-  bool RecordSyncWait(MachineId machine, Duration wait, std::optional<Duration> other_disk_time);
+  // Names `machine` in the status, without avoiding it.
+  void ListDisk(MachineId machine);
   void AvoidDisk(MachineId machine);
   void Poll(Time now) { now_ = now; }
   // Returns when the next disk leaves the list, or kNever.
   [[nodiscard]] Time GetNextDeadline() const;
 
   [[nodiscard]] bool IsAvoided(MachineId machine) const;
-  [[nodiscard]] std::vector<MachineId> ListAvoidedDisks() const;
+  [[nodiscard]] MachineSet GetAvoidedDisks() const;
   // Also returns the disks that are very slow, but no slower than the others.
   [[nodiscard]] std::vector<MachineId> ListDisks() const;
 

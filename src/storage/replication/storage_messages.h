@@ -22,6 +22,7 @@ enum class StorageMessageType : std::uint8_t {
   kBackupReservation,
   kLookupRequest,
   kLookupReply,
+  kBackupProbe,
   // All others.
   kReply = 32,
   kReceiptNotice,
@@ -85,6 +86,14 @@ struct BackupInquiry {
   HULMESH_FIELDS(id, row_count, accepts_slow_disk)
 };
 
+// Asks a machine that might replace an overdue holder to write and sync one row. Answered with
+// kProbed when that sync has completed.
+struct BackupProbe {
+  static constexpr auto kType = StorageMessageType::kBackupProbe;
+  BackupId id;
+  HULMESH_FIELDS(id)
+};
+
 // No outcome is going to count the receiver's copy.
 struct BackupCancellation {
   static constexpr auto kType = StorageMessageType::kBackupCancellation;
@@ -94,7 +103,14 @@ struct BackupCancellation {
 };
 
 // kSyncing says that a seal has waited long for its sync, and is repeated at growing intervals.
-enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull, kDiskSlow, kSyncing };
+enum class BackupStatus : std::uint8_t {
+  kAccepted,
+  kConfirmed,
+  kDiskFull,
+  kDiskSlow,
+  kSyncing,
+  kProbed
+};
 
 struct BackupReply {
   static constexpr auto kType = StorageMessageType::kBackupReply;
@@ -102,8 +118,9 @@ struct BackupReply {
   BackupStatus status = BackupStatus::kAccepted;
   ByteView token_bitmap;         // kAccepted: bit i % 8 of byte i / 8 is set if it has token i.
   std::uint64_t free_bytes = 0;  // kDiskFull.
-  std::uint32_t sync_milliseconds = 0;  // kConfirmed and kSyncing: the wait of the seal.
-  // kConfirmed: for how long the disk has been busy since the copy began.
+  std::uint32_t sync_milliseconds = 0;  // The wait of the seal or probe for its sync.
+  // kConfirmed and kSyncing: for how long the disk has been busy since the copy began. kProbed:
+  // since its first copy of the call began.
   std::uint32_t disk_milliseconds = 0;
   HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds, disk_milliseconds)
 };

@@ -62,7 +62,7 @@ TEST(SurplusTest, CopyStaysIfTheOthersAreCorrupt) {
 }
 
 TEST(SurplusTest, CopyStaysUntilTheOthersAreSynced) {
-  TestStoreCluster cluster(MakeCompleteGraphConfig());
+  TestStoreCluster cluster;
   cluster.CommitStep(cluster.CreateJob(), {0});
   RestartAfterRepair(cluster, 1);
   cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(5));
@@ -85,32 +85,6 @@ TEST(SurplusTest, OnlyCopyOfARackStays) {
   // The other rack is drained: its copy stays, and so do two hosts without it.
   policy.SetMembers(MachineSet::MakeFull(8), MachineSet(std::vector<MachineId>{6, 7}));
   holders = {0, 1, 2, 7};
-  EXPECT_THAT(policy.ExtractSurplusHolders(0, holders), ElementsAre(1));
-}
-
-TEST(HolderPolicyTest, FirstHolderLeavesASecondInAnotherHostAndCrashDomain) {
-  ClusterConfig config = MakeTestConfig("mesh:8x1x1");
-  config.host_indexes = {0, 0, 0, 0, 0, 0, 1, 1};
-  HolderPolicy policy(config);
-  policy.SetMembers(MachineSet::MakeFull(8), {});
-  const MachineSet full_disks;
-  for (MachineId rank = 0; rank < 8; ++rank) {
-    const std::vector<MachineId> candidates = ListHolderCandidates(config, rank);
-    std::vector<MachineId> holders;
-    while (holders.size() < 2) {
-      holders.push_back(
-          policy.SelectHolder(holders, {}, candidates, {full_disks, {}}, false).value());
-    }
-    EXPECT_TRUE(policy.IsFullyReplicated(holders)) << rank;
-    EXPECT_FALSE(policy.LacksCrashDomain(holders)) << rank;
-  }
-}
-
-TEST(SurplusTest, OnlyCopyBeyondAnArticulationPointStays) {
-  const ClusterConfig config = MakeTestConfig("mesh:5x1x1");
-  HolderPolicy policy(config);
-  policy.SetMembers(MachineSet::MakeFull(5), {});
-  std::vector<MachineId> holders{0, 1, 4};
   EXPECT_THAT(policy.ExtractSurplusHolders(0, holders), ElementsAre(1));
 }
 

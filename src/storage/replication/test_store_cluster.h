@@ -29,20 +29,6 @@ inline ClusterConfig MakeTestConfig(std::string_view topology = "2x2x1") {
   return config;
 }
 
-// The default graph with its diagonals, so that a machine's absence leaves no articulation point.
-inline ClusterConfig MakeCompleteGraphConfig() {
-  ClusterConfig config = MakeTestConfig();
-  std::vector<Endpoint> endpoints(config.topology.GetLinkIdCount());
-  for (LinkId link = 0; link < endpoints.size(); ++link)
-    endpoints[link] = config.topology.GetEndpoint(link);
-  constexpr Port kDiagonalPort = 4;
-  for (MachineId id = 0; id < 4; ++id) {
-    endpoints[MakeLinkId(3 - id, kDiagonalPort)] = {id, kDiagonalPort};
-  }
-  config.topology = Topology("complete", {}, endpoints);
-  return config;
-}
-
 // Token 3 is refused.
 inline Bytes MakeTestRow(const CallId& call, MachineId rank, std::uint32_t token_index) {
   Bytes row(token_index == 3 ? 0 : 2 * kTestHiddenSize);
@@ -123,7 +109,6 @@ class TestStoreCluster {
     std::vector<std::function<void()>> lookups;
     Bytes client_bytes;
     std::string warnings;
-    std::uint8_t live_ports = (1U << kPortCount) - 1;  // From the next epoch on.
     bool is_client_paused = false;
     bool has_path_to_etcd = true;
     bool is_cut_off = false;  // From the next epoch on, it runs but is no member.
@@ -184,7 +169,7 @@ class TestStoreCluster {
     EpochRecord record{registry.epoch + 1, kNoMachine, cluster_id};
     for (MachineId id = 0; id < machines.size(); ++id) {
       const bool is_member = machines[id].store && !machines[id].is_cut_off;
-      record.machines.push_back({is_member ? 1U : 0U, machines[id].live_ports});
+      record.machines.push_back({is_member ? 1U : 0U, (1U << kPortCount) - 1});
       if (is_member) record.root = std::min(record.root, id);
     }
     record.drained = drained_machines;

@@ -34,6 +34,8 @@ class MemoryDisk final : public Disk {
 
   // A sync completes this long after its start, and not before an earlier one.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
+  // Models the completion of a write that has taken `duration`.
+  void AddBusyTime(Duration duration) { busy_time_ += duration; }
   // Returns when PollSyncs has a new result, or kNever. The node must be polled then.
   [[nodiscard]] Time GetNextCompletionTime() const;
   // Without durable syncs, as with --no-fsync, a power loss can undo any write.

@@ -88,6 +88,18 @@ RandomSetup MakeLongRoundTripSetup(std::string_view topology) {
   return setup;
 }
 
+// Calls `run_fault_cycle` 40 times, and returns the number of steps that commit meanwhile.
+int CountCommitsDuringFaults(CheckedRun& run, const std::function<void()>& run_fault_cycle) {
+  int commit_count = 0;
+  run.checker.on_entry = [&](const LogEntry& entry) {
+    const auto* decision = std::get_if<CallDecided>(&entry);
+    if (decision != nullptr && decision->outcome.IsCommitted()) ++commit_count;
+  };
+  for (int cycle = 0; cycle < 40; ++cycle) run_fault_cycle();
+  run.checker.on_entry = nullptr;
+  return commit_count;
+}
+
 // The parameter is the seed of the delays and the inputs.
 class FaultScenarioTest : public testing::TestWithParam<int> {
  protected:
@@ -148,18 +160,6 @@ class FaultScenarioTest : public testing::TestWithParam<int> {
   void RunSteps(StepId step_count) {
     const StepId end_step = GetSteps().size() + step_count;
     run_->AwaitCondition("no steps are decided", [&] { return GetSteps().size() >= end_step; });
-  }
-
-  // Calls `run_fault_cycle` 40 times, and returns the number of steps that commit meanwhile.
-  int CountCommitsDuringFaults(const std::function<void()>& run_fault_cycle) {
-    int commit_count = 0;
-    run_->checker.on_entry = [&](const LogEntry& entry) {
-      const auto* decision = std::get_if<CallDecided>(&entry);
-      if (decision != nullptr && decision->outcome.IsCommitted()) ++commit_count;
-    };
-    for (int cycle = 0; cycle < 40; ++cycle) run_fault_cycle();
-    run_->checker.on_entry = nullptr;
-    return commit_count;
   }
 
   void AwaitEviction(MachineId machine) {
@@ -731,20 +731,29 @@ TEST_P(FaultScenarioTest, MeasuresIdleDirectionOfALinkWhoseOtherDirectionIsSlow)
 }
 
 // An expected failure (NW81): each restart of machine 2 causes an epoch, which restarts the step.
-TEST_P(FaultScenarioTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
-  StartRun(MakeLongRoundTripSetup("mesh:5x1x1"));
-  const int commit_count = CountCommitsDuringFaults([&] {
-    GetCluster().KillMachine(2);
-    GetCluster().StartMachine(2);
-    scheduler_.RunFor(1500ms);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_count, 10), "commit_count");
+// The steps must commit with each seed; with a few seeds they do by chance.
+TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
+  std::vector<int> commit_counts;
+  for (int seed = 0; seed < 4; ++seed) {
+    Scheduler scheduler(seed, nullptr);
+    const RandomSetup setup = MakeLongRoundTripSetup("mesh:5x1x1");
+    CheckedRun run(scheduler, setup);
+    run.AwaitHealthyCluster();
+    run.launcher.StartMissingProcesses();
+    run.AwaitCompleteSteps();
+    commit_counts.push_back(CountCommitsDuringFaults(run, [&] {
+      run.cluster.KillMachine(2);
+      run.cluster.StartMachine(2);
+      scheduler.RunFor(1500ms);
+    }));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(std::ranges::min(commit_counts), 10), "commit_counts");
 }
 
 // An expected failure (NW82): each step needs the root for longer than it runs between two pauses.
 TEST_P(FaultScenarioTest, CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly) {
   StartRun(MakeLongRoundTripSetup("2x1x1"));
-  const int commit_count = CountCommitsDuringFaults([&] {
+  const int commit_count = CountCommitsDuringFaults(*run_, [&] {
     GetCluster().SetPaused(0, true);
     scheduler_.RunFor(900ms);
     GetCluster().SetPaused(0, false);
