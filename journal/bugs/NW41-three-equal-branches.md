@@ -27,4 +27,4 @@ Backups gather in the preferred branch. Another branch still wins if the preferr
 
 ## Test
 
-`test_crash_during_a_pause_of_the_preferred_branch_cuts_off_no_result` on real processes, and `PartitionFetchTest` in the simulator.
+`test_crash_during_a_pause_of_one_branch_cuts_off_no_result` on real processes, and `PartitionFetchTest` in the simulator.
