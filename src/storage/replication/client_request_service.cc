@@ -124,6 +124,7 @@ void ClientRequestService::ContinueFetch(Task& task) {
     if (!std::exchange(task.has_asked_all_members, true)) {
       return LocateCopies(task, peers_.GetMembers());
     }
+    if (!task.non_members_without_copy) return SearchNonMembers(task);
     task.timeout_count = IncrementTimeoutCount(task.timeout_count);
     task.untried_holders.swap(task.slow_holders);
     return ContinueFetch(task);

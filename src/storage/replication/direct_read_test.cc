@@ -65,6 +65,18 @@ TEST_F(DirectReadTest, FetchesAResultThatNoMemberCanStore) {
   EXPECT_EQ(GetUnderReplicatedAndLostCounts(), Counts(1, 0));
 }
 
+TEST_F(DirectReadTest, FetchesFromANonMemberWhileTheOtherHoldersDiskIsStalled) {  // ST70
+  const StepId step = CommitStep();
+  cluster_.machines[1].disk.SetStalled(true);
+  cluster_.machines[0].is_cut_off = true;
+  cluster_.BeginEpoch();
+  cluster_.machines[kReader].store->HandleFetch(1, {1, step, 0});
+  cluster_.Run(1100ms);
+  const auto fetched = cluster_.TakeFetched(kReader);
+  ASSERT_TRUE(fetched.has_value());
+  EXPECT_EQ(fetched.value().rows.size(), 5U);
+}
+
 TEST_F(DirectReadTest, RepairsFromANonMember) {
   const StepId step = CommitStep(kLargeRowCount);
   CutOffHolders();
