@@ -232,6 +232,39 @@ def test_restarted_process_learns_the_index_of_its_job(cluster):
         assert first == second and first[1] == 5
 
 
+@pytest.mark.parametrize("model_ids", [("v1", "v2"), ("v9", "v10")])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rank_with_an_old_model_learns_the_index_of_its_job(is_restarted, model_ids):  # JB95
+    old_id, new_id = model_ids
+
+    def connect(rank):
+        options = {"world": [0, 1], "expert_fn": lambda layer, expert, rows: rows}
+        return cleanup.enter_context(cluster.connect([rank], model_id=old_id, **options))
+
+    def fail_iteration(client, index, batches):
+        with pytest.raises(hulmesh.IterationFailed) as caught, client.run_iteration(index):
+            client.exchange(batches)
+        return caught.value
+
+    def run_rank(rank, client):
+        if rank == 1:
+            assert fail_iteration(client, 1, {}).next_index == 5
+        error = fail_iteration(client, 5, make_batches(client, 2, rank))
+        assert error.__cause__.reason == FailureReason.MODEL_MISMATCH
+
+    with contextlib.ExitStack() as cleanup:
+        cluster = cleanup.enter_context(start_small_cluster(torus="2x1x1", expert_mode="client"))
+        clients = [connect(0), connect(1)]
+        assert_iteration_commits(clients, 0)
+        clients[0].set_model_id(new_id)
+        if is_restarted:
+            clients[1].close()
+            clients[1] = connect(1)
+        run_ranks(clients, run_rank)
+        clients[1].set_model_id(new_id)
+        assert_iteration_commits(clients, 5)
+
+
 @pytest.mark.parametrize("is_rejected", [False, True])
 def test_commit_that_outlasts_its_timeout_has_the_outcome_of_the_other_ranks(clients, is_rejected):
     native = clients[0]._native

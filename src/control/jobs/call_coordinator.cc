@@ -7,9 +7,6 @@
 namespace hulmesh {
 namespace {
 
-// Of a step in which ranks wait for the others to finish their work, so that it is never stuck.
-constexpr std::uint64_t kOpenEndedLabel = std::uint64_t{1} << 63;
-
 // A live client may be about to submit a call that no machine has, such as one behind its window.
 constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
 
@@ -258,10 +255,12 @@ bool CallCoordinator::ProposeWithoutRanks(const Job& job) {
 bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
   const WorkerTable& workers = proposal_.GetState().workers;
   ClientsByModel models = ListOwnModels(job);
-  if (models.empty()) models = ListWorkerModels(workers);
+  const bool has_own_model = !models.empty();
+  if (!has_own_model) models = ListWorkerModels(workers);
   const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
                              call.submitted->shape && !call.submitted->shape->is_two_call;
-  if (needs_workers && models.size() > 1) {
+  if (needs_workers && models.size() > 1 &&
+      !(has_own_model && call.submitted->shape->IsLabelComparison())) {
     // All callers have noticed the previous failure, so this one keeps its code.
     return AddFailure(job, call.layer,
                       {FailureCode::kModelMismatch,

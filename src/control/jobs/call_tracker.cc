@@ -89,6 +89,7 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 now_};
   call.unresolved_end_index = submit.unresolved_end_index;
   call.needs_join = submit.needs_join;
+  call.needs_model = submit.token_count > 0 || !call.shape.IsLabelComparison();
   if (submit.is_two_call && !IsPaddingToken(submit.expert_ids)) call.shape.dtype = submit.dtype;
   SetTimeout(call, submit.timeout_milliseconds);
   call.allows_delay = submit.allows_delay && call.inquiry_timeout >= kMaxCommitDelay &&
@@ -386,7 +387,7 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
     if (call.error_end_index > job.next_index || MayBeOutOfStep(job, call)) return;
     if (std::optional<Failure> mismatch =
             FindModelMismatch(job, job_calls.client, call.shape.is_two_call);
-        mismatch && config_.expert_mode == ExpertMode::kClient) {
+        mismatch && call.needs_model && config_.expert_mode == ExpertMode::kClient) {
       RequestFailure(job, id, call, *mismatch, true);
       return;
     }

@@ -86,6 +86,7 @@ class CallTracker {
     bool has_epoch_change = false;
     CallIndex unresolved_end_index = 0;
     bool needs_join = false;
+    bool needs_model = true;
   };
   struct JobCalls {
     ClientId client = 0;

@@ -11,6 +11,9 @@
 // Job::version is valid for that version. When either changes, its sender sends it again.
 namespace hulmesh {
 
+// Of a step in which ranks wait for the others to finish their work, so that it is never stuck.
+inline constexpr std::uint64_t kOpenEndedLabel = std::uint64_t{1} << 63;
+
 // What all ranks of a call must agree on.
 struct CallShape {
   std::uint16_t layer = 0;
@@ -20,6 +23,10 @@ struct CallShape {
   // Two-call mode: that of the tokens, if there are any, since a rank receives one array.
   std::optional<DispatchDtype> dtype;
   HULMESH_FIELDS(layer, is_two_call, label, rank, dtype)
+
+  // True for a step that only compares labels, such as the entry of an iteration. Different model
+  // ids must not fail it, since its kMismatch tells a rank that is behind which state to load.
+  [[nodiscard]] bool IsLabelComparison() const { return !is_two_call && label > kOpenEndedLabel; }
 };
 
 // Returns a failure that names both shapes, unless they agree.
