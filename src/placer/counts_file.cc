@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "io/files.h"
+#include "placer/counts_records.h"
 #include "placer/counts_table.h"
 #include "tools/importer/input_formats.h"
 #include "tools/importer/torch_file.h"
@@ -115,6 +116,18 @@ void RejectUnusableCounts(const Json& steps, const ExpertCounts& counts, const s
           name);
 }
 
+// Rejects a matrix whose rows may be records, in any file format.
+void RejectUnnamedRecords(const ExpertCounts& counts, std::optional<int> expert_count,
+                          const std::string& name) {
+  const std::size_t column_count = counts.front().size();
+  Require(
+      column_count == 1 || column_count > kMaxRecordColumnCount || counts.size() <= column_count ||
+          expert_count == std::ssize(counts.front()),
+      "{}: the first of only {} columns may hold ids; use CSV and add the header {} if each row "
+      "is one expert's, or pass --experts={} if each row is a layer",
+      name, column_count, MakeRecordsHeader(column_count), column_count);
+}
+
 // Dense layers have no load. They come first, or alternate with the MoE layers.
 CountsFile DropDenseRows(ExpertCounts counts, std::optional<int> layer_count,
                          const std::string& name) {
@@ -175,6 +188,7 @@ CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> 
   ExpertCounts counts;
   for (const Json& rows : steps) AddCounts(rows, name, counts);
   RejectUnusableCounts(steps, counts, name);
+  RejectUnnamedRecords(counts, expert_count, name);
   return DropDenseRows(std::move(counts), layer_count, name);
 }
 

@@ -38,6 +38,10 @@ int ParseId(const TableRow& row, std::size_t column, std::string_view name, int 
 
 }  // namespace
 
+std::string_view MakeRecordsHeader(std::size_t column_count) {
+  return column_count == kMaxRecordColumnCount ? "layer_id,expert_id,count" : "expert_id,count";
+}
+
 std::optional<CountsColumns> FindCountsColumns(const TableRow& header) {
   const auto expert = FindColumn(header, "expert(_?(id|idx|index))?");
   const auto count = FindColumn(header, "counts?");

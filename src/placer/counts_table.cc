@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/check.h"
+#include "placer/counts_frame.h"
 #include "placer/counts_records.h"
 #include "topology/text_parsing.h"
 #include "topology/text_table.h"
@@ -16,7 +17,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t kMaxCheckedIndexCount = 8;  // Later indexes may restart in the next layer.
 constexpr std::size_t kMinIndexCount = 4;  // Unless they start at 0, fewer are probably counts.
-constexpr std::size_t kMaxRecordColumnCount = 3;  // Layer, expert and count.
 
 // True for the line "0,1,2,..." that pandas writes above the rows, from `first_index` on.
 bool IsIndexHeader(const Json& row, std::size_t first_index) {
@@ -70,20 +70,17 @@ void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
           table.front().location);
   const std::size_t column_count = rows.front().size();
   if (column_count == 1 || shape.expert_count == std::ssize(rows.front())) return;
-  const bool is_narrow = column_count <= kMaxRecordColumnCount;
   const std::string header_remedy =
-      fmt::format("add the header {}expert_id,count if each line is one expert's, ",
-                  column_count == kMaxRecordColumnCount ? "layer_id," : "");
+      column_count > kMaxRecordColumnCount
+          ? ""
+          : fmt::format("add the header {} if each line is one expert's, ",
+                        MakeRecordsHeader(column_count));
   for (const std::size_t column : {0U, 1U}) {
     Require(!IsIndexColumn(rows, column),
             "{}: column {} holds consecutive numbers, which may be indexes of layers or experts; "
             "{}remove it, or pass --experts={} if these are counts",
-            name, column + 1, is_narrow ? header_remedy : "", column_count);
+            name, column + 1, header_remedy, column_count);
   }
-  Require(!is_narrow || rows.size() <= column_count,
-          "{}: the first of only {} columns may hold ids; {}or pass --experts={} if each line is a "
-          "layer",
-          name, column_count, header_remedy, column_count);
 }
 
 // Rejects spaces that may group thousands, since something else separates the cells.
@@ -216,7 +213,8 @@ std::optional<Json> ParseRecords(std::vector<TableRow> table,
 
 }  // namespace
 
-Json ParseCountsTable(std::string_view content, const std::string& name, const CountsShape& shape) {
+Json ParseCountsTable(std::string_view text, const std::string& name, const CountsShape& shape) {
+  const std::string content = RemoveFrameLabels(text, name);
   const std::vector<TextLine> all_lines = SplitAllLines(content, name);
   const std::vector<TextLine> lines = SplitLines(content, name);
   RejectSkippedCells(all_lines, name);

@@ -16,7 +16,7 @@ struct CountsShape {
 // Returns the counts of a text table, also one of counts_records.h, as [layers, experts], or those
 // of a single column as [experts]. Throws InvalidArgument, naming `name`, if the text has another
 // plausible reading.
-[[nodiscard]] nlohmann::json ParseCountsTable(std::string_view content, const std::string& name,
+[[nodiscard]] nlohmann::json ParseCountsTable(std::string_view text, const std::string& name,
                                               const CountsShape& shape);
 
 }  // namespace hulmesh

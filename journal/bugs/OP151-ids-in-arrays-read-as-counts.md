@@ -1,0 +1,26 @@
+# OP151: rows of ids in JSON or `.npy` are read as counts
+
+## Found by
+
+Independent testing with 46 files that pandas and NumPy wrote from one matrix.
+
+## Symptom
+
+A frame of `layer_id`, `expert_id` and `count` that was saved with `numpy.save` or `to_json(orient="values")` became one layer of three experts for each row.
+Also, each file from pandas' `to_csv` with its default index was refused with "column 1 is empty".
+
+## Cause
+
+The rule of [NW90](NW90-ids-read-as-counts.md) for two or three columns applied only to text tables. The table's splitter took the unnamed index's header for a missing count.
+
+## Fix
+
+The rule applies to the parsed matrix of any format. `placer/counts_frame.h` removes pandas' labels before a table is parsed.
+
+## Cost
+
+A model with two or three experts and more layers needs `--experts` for JSON and `.npy` too. Without that flag, a transposed matrix and expert ids that start at 1 cannot be told from another model's counts.
+
+## Test
+
+`test_invalid_counts_file_names_the_cause` and `test_counts_table_gives_most_replicas_to_its_hot_experts` in `tests/placement/test_place.py`.
