@@ -9,6 +9,7 @@ what the nodes' checkpoints reject as a restored disk. If they did not, step num
 | The wall clock in microseconds | Safe only with a sane clock, and unreadable |
 | **Skip at least 500,000,000,000** | Chosen: five years at 3,000 steps a second. A checkpoint beyond it still stops its node. |
 
+The clock was later added as a minimum, for a member that has missed an earlier recovery ([OP150](bugs/OP150-second-recovery-reuses-step-numbers.md)).
 Job ids, epochs and log positions skip too. Without that, a sealed copy of a lost call could match a later call's outcome.
 
 A new kind of log entry was the first idea. A snapshot needs none: a machine that is behind the log's first position already loads the snapshot, so

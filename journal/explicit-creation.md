@@ -16,7 +16,7 @@ restarted at 0, and the old outcomes were missing ([OP1](bugs/OP1-empty-member-v
 | `--create`, and all three must be new (chosen) | Safe | Safe without the flag | Needs both |
 
 The first guess was that no rule can tell the two cases apart, so that only a flag helps. That holds only if two members must suffice. The survivor is the evidence, and a creation that needs its answer cannot
-miss it. Little is lost, since a first `up` already waited for all machines. The flag covers the rest, mainly a cluster of two hosts, whose first host has all three members.
+miss it. Little is lost, since a first `up` already waited for all machines. The flag covers the rest, mainly a host file that marks one host, which then has all three members.
 
 ## Design
 

@@ -1,7 +1,6 @@
 """After `recover`, all etcd members continue one history."""
 
 import json
-import re
 import shutil
 import signal
 import subprocess
@@ -10,7 +9,7 @@ import time
 import pytest
 
 import hulmesh
-from hosts_support import FIRST_RECOVERED_STEP, run_in_parallel
+from hosts_support import MIN_RECOVERED_STEP, parse_next_step, run_in_parallel
 from python_support import make_batches, wait_until
 
 
@@ -71,7 +70,7 @@ def test_recovered_member_that_has_seen_old_members_stays_out_after_they_stop(
         shutil.rmtree(tmp_path / path)
     hosts.run("a", "recover", "--accept-loss")
     hosts.start_all()
-    assert hosts.run_step()[0] >= FIRST_RECOVERED_STEP
+    assert hosts.run_step()[0] >= MIN_RECOVERED_STEP
 
 
 @pytest.mark.parametrize("is_supervised", [False, True])
@@ -107,7 +106,27 @@ def test_killed_recovery_can_be_repeated(create_hosts, hulmesh_path, tmp_path):
             time.sleep(0.001)
         process.send_signal(signal.SIGKILL)
     output = hosts.run("a", "recover", "--accept-loss").stdout
-    assert int(re.search(r"next step is (\d+)", output)[1]) >= FIRST_RECOVERED_STEP
+    assert parse_next_step(output) >= MIN_RECOVERED_STEP
+
+
+def test_member_that_missed_a_recovery_reuses_no_step_number(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=3")
+    hosts.start_all()
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "b/etcd/1/data")
+    hosts.run("a", "recover", "--accept-loss")  # Host c is down, and keeps its data.
+    run_in_parallel(lambda name: hosts.run(name, "up"), "ab")
+    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    step, batches = hosts.run_step()
+    hosts.run_step()  # Its sync also covers the step numbers of the earlier copies.
+    hosts.stop_all()
+    for path in ("a/etcd/0/data", "b/etcd/1/data"):
+        shutil.rmtree(tmp_path / path)
+    next_step = parse_next_step(hosts.run("c", "recover", "--accept-loss").stdout)
+    assert next_step > step + 1
+    hosts.start_all()
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == next_step
 
 
 def test_status_does_not_count_the_skipped_step_numbers(create_hosts, tmp_path):

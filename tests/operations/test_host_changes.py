@@ -14,7 +14,7 @@ from history_checker.etcd_gateway import post_to_etcd
 from history_checker.history import load_history
 from history_checker.scenario import Scenario, record_scenario
 
-from hosts_support import FIRST_RECOVERED_STEP, Hosts
+from hosts_support import Hosts, parse_next_step
 from python_support import wait_until
 
 
@@ -126,19 +126,17 @@ def test_recovery_keeps_results_that_the_last_member_has_missed(hosts, tmp_path)
     hosts.run("c", "down", "--remove")
     shutil.rmtree(tmp_path / "b/etcd/1/data")
     hosts.assert_refused("b", "no etcd member of this host has data", "recover", "--accept-loss")
-    assert (
-        f"next step is {FIRST_RECOVERED_STEP}" in hosts.run("a", "recover", "--accept-loss").stdout
-    )
+    next_step = parse_next_step(hosts.run("a", "recover", "--accept-loss").stdout)
     hosts.start("a", "--no-wait")
     wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_healthy"])
     hosts.change_address("c")
     hosts.start_all()
     hosts.assert_stored(*known_result)
     hosts.assert_stored(*missed_result)
-    assert hosts.run_step()[0] == FIRST_RECOVERED_STEP
+    assert hosts.run_step()[0] == next_step
     assert "recovered from one member" in hosts.run("b", "events").stdout
     steps = json.loads(hosts.run("b", "steps", "--json").stdout)
-    assert steps[-1]["step"] == FIRST_RECOVERED_STEP
+    assert steps[-1]["step"] == next_step
 
 
 def test_cluster_restarts_after_all_dns_names_have_new_addresses(hosts, hulmesh_path, tmp_path):

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from hosts_support import FIRST_RECOVERED_STEP
+from hosts_support import parse_next_step
 
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
 
@@ -17,7 +17,8 @@ pytestmark = pytest.mark.skipif(
 def run_with_mount_points(paths, *command):
     """Runs the command in a mount namespace in which each path is a mount point."""
     mounts = "".join(f"mount --bind '{path}' '{path}'; " for path in paths)
-    subprocess.run([*UNSHARE, "sh", "-ec", mounts + '"$@"', "sh", *command], check=True)
+    shell = [*UNSHARE, "sh", "-ec", mounts + '"$@"', "sh"]
+    return subprocess.check_output([*shell, *command], text=True)
 
 
 @pytest.mark.parametrize("suffix", ["", "/data"])
@@ -29,14 +30,14 @@ def test_members_with_own_disks_recover_and_rejoin(create_hosts, hulmesh_path, t
     paths = [tmp_path / f"a/etcd/{member}{suffix}" for member in range(3)]
 
     def run_command(*arguments):
-        run_with_mount_points(paths, hulmesh_path, *arguments, "--state-dir", tmp_path / "a")
+        return run_with_mount_points(paths, hulmesh_path, *arguments, "--state-dir", tmp_path / "a")
 
     for member in (1, 2):
         (tmp_path / f"a/etcd/{member}/data/member").rename(tmp_path / f"lost{member}")
-    run_command("recover", "--accept-loss")
+    next_step = parse_next_step(run_command("recover", "--accept-loss"))
     run_command("up")
     hosts.assert_stored(*result)
-    assert hosts.run_step()[0] == FIRST_RECOVERED_STEP
+    assert hosts.run_step()[0] == next_step
 
 
 def test_removal_empties_the_mount_points(create_hosts, hulmesh_path, tmp_path):

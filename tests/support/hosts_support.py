@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from http.client import HTTPSConnection
 import hulmesh
 from python_support import assert_results_equal, make_batches, wait_until
 
-FIRST_RECOVERED_STEP = 10**12
+MIN_RECOVERED_STEP = 10**12
 
 
 class Hosts:
@@ -162,6 +163,12 @@ class CustomHosts(Hosts):
         with closing(HTTPSConnection(*address, timeout=30, context=context)) as connection:
             connection.request("POST", f"/v3/{method}", json.dumps(request))
             return json.load(connection.getresponse())
+
+
+def parse_next_step(recovery_output):
+    step = int(re.search(r"next step is (\d+)", recovery_output)[1])
+    assert step >= MIN_RECOVERED_STEP
+    return step
 
 
 def run_in_parallel(function, items):

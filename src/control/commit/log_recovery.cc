@@ -1,5 +1,7 @@
 #include "control/commit/log_recovery.h"
 
+#include <algorithm>
+
 #include "control/commit/history_writer.h"
 #include "control/commit/outcome_archive.h"
 
@@ -12,21 +14,30 @@ constexpr StepId kStepGap = 500'000'000'000;
 constexpr LogPosition kPositionGap = 10 * kStepGap;
 constexpr JobId kJobGap = kStepGap;
 constexpr Epoch kEpochGap = 5'000'000;
+// A member that has missed an earlier recovery would skip to the same numbers. So each number also
+// has a minimum that grows with the wall clock, faster than a cluster uses it.
+constexpr UnixMilliseconds kClockOrigin = 1'735'689'600'000;  // 2025-01-01.
+constexpr std::uint64_t kMaxClockSeconds = 3'000'000'000;     // Leaves epochs for 100 recoveries.
+constexpr StepId kStepsPerSecond = 256'000;
+constexpr LogPosition kPositionsPerSecond = 10 * kStepsPerSecond;
 // A process draws an odd incarnation, so none takes the recovery's epoch for its own.
 constexpr std::uint64_t kAbsentIncarnation = 2;
 
-// Returns a round number that is more than `gap` above `number`.
+// Returns a number that is more than `gap` above `number`, and at least `minimum`.
 template <typename Number>
-Number SkipNumbers(Number number, Number gap) {
-  return (number / gap + 2) * gap;
+Number SkipNumbers(Number number, Number gap, std::uint64_t minimum) {
+  return std::max<Number>((number / gap + 2) * gap, minimum);
 }
 
-Registry MakeRecoveredRegistry(Registry registry) {
+Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now) {
+  const std::uint64_t seconds = std::max<UnixMilliseconds>(now - kClockOrigin, 0) / 1000;
+  Require<Error>(seconds <= kMaxClockSeconds, "this host's clock is past the year 2120; set it");
   EpochRecord record = registry.epochs.GetLatestRecord();
   const std::uint64_t known_step_count = registry.decided_step_count;
-  registry.position = SkipNumbers(registry.position, kPositionGap);
-  registry.decided_step_count = SkipNumbers(known_step_count, kStepGap);
-  registry.jobs.EndAllJobs(SkipNumbers(registry.jobs.GetNextJobId(), kJobGap));
+  registry.position = SkipNumbers(registry.position, kPositionGap, seconds * kPositionsPerSecond);
+  registry.decided_step_count = SkipNumbers(known_step_count, kStepGap, seconds * kStepsPerSecond);
+  registry.jobs.EndAllJobs(
+      SkipNumbers(registry.jobs.GetNextJobId(), kJobGap, seconds * kStepsPerSecond));
   registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
   registry.results.skipped_steps.InsertRange({known_step_count, registry.decided_step_count});
   // Readers of the archive stop at the expired steps, and so never walk through the gap.
@@ -35,7 +46,7 @@ Registry MakeRecoveredRegistry(Registry registry) {
       {registry.decided_step_count},
       {registry.position, registry.decided_step_count, registry.serving_milliseconds}, {});
 
-  record.epoch = SkipNumbers(record.epoch, kEpochGap);
+  record.epoch = SkipNumbers(record.epoch, kEpochGap, seconds);
   record.base = {registry.position, registry.decided_step_count};
   for (MemberRecord& member : record.machines) {
     if (member.incarnation != 0) member.incarnation = kAbsentIncarnation;
@@ -51,7 +62,7 @@ LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, 
   Require<Error>(replica.GetRegistry().epochs.GetLatestRecord().epoch != 0,
                  "the member has no epoch of format version 2 or later");
   const std::uint64_t known_step_count = head.cursor.decided_step_count;
-  const Registry registry = MakeRecoveredRegistry(replica.GetRegistry());
+  const Registry registry = MakeRecoveredRegistry(replica.GetRegistry(), now);
   HULMESH_CHECK(registry.decided_step_count % limits.archive_chunk_length == 0,
                 "step={} does not begin a chunk", registry.decided_step_count);
   head.epoch = registry.epoch;

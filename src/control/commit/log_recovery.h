@@ -15,7 +15,7 @@ struct LogRecovery {
 // epochs and positions have skipped every number that the lost entries can have used. No machine's
 // checkpoint is then ahead of the log. All jobs end, and all machines count as restarted. The known
 // outcomes stay until the holders have identified their copies. `replica` has the log up to `head`.
-// Throws Error if the log has no epoch.
+// A later `now` gives higher numbers. Throws Error if the log has no epoch.
 [[nodiscard]] LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica,
                                           LogHead head, UnixMilliseconds now);
 
