@@ -133,11 +133,87 @@ def test_restore_names_its_upgrade_step_if_a_process_without_experts_omits_the_u
             with pytest.raises(hulmesh.IterationFailed, match=r"must enter update_experts\(\)"):
                 model.load_state_dict(model.state_dict())
         barrier()
+        if rank == 1:
+            with pytest.raises(hulmesh.IterationFailed, match="another rank has begun"):
+                scale_experts(model, 1)  # The update that it has missed.
         with model.expert_parallelism.update_experts():
             model.load_state_dict(model.state_dict())
 
     with start_model_cluster(row=make_row(range(8), [])) as cluster:
         run_model_ranks(cluster, check_rank, timeout=10)
+
+
+def test_late_process_does_not_pair_its_update_with_a_later_one(scaled_logits):  # CN141
+    def check_rank(rank, model, barrier):
+        if rank == 1:
+            barrier()
+        with pytest.raises(hulmesh.IterationFailed):
+            scale_experts(model, 5)
+        if rank == 0:
+            barrier()
+        scale_experts(model, -2)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=10)
+
+
+def test_restarted_process_takes_part_in_the_next_update(scaled_logits, tmp_path):
+    def check_rank(rank, model, barrier):
+        for factor in (2, 0.25):
+            scale_experts(model, factor)
+        barrier()
+        if rank == 1:
+            options["version"] = model.expert_parallelism.get_version()
+            model.expert_parallelism.close(wait=False)
+            model = parallelize_rank(restarted, cluster, 1, **options)
+        barrier()
+        scale_experts(model, -4)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+        barrier()
+        model.expert_parallelism.close(wait=False)
+
+    restarted, options = create_model(), {"version_directory": tmp_path}
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, **options)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_restore_of_a_state_that_lacks_an_expert_changes_no_expert(is_wrapped):  # CN142
+    def check_rank(rank, model, barrier):
+        module = torch.nn.ModuleDict({"module": model}) if is_wrapped else model
+        state = {key: value.clone() for key, value in module.state_dict().items()}
+        state.pop("module." * is_wrapped + EXPERT_NAME, None)
+        scale_experts(model, -2)
+        version = model.expert_parallelism.get_version()
+        with pytest.raises(hulmesh.Error, match=f"the state lacks .*{EXPERT_NAME}"):
+            module.load_state_dict(state)
+        assert model.expert_parallelism.get_version() == version
+        module.load_state_dict(state, strict=False)
+        assert model.expert_parallelism.get_version() != version
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_threads_that_write_one_expert_lose_no_write(monkeypatch):  # CN140
+    from hulmesh.transformers import _expert_handles
+
+    def copy_after_the_write_of_another_thread(weights):
+        monkeypatch.undo()
+        pool.submit(parameters["gate_up_proj"].data.fill_, 2).result()
+        return _expert_handles.copy_weights(weights)
+
+    def check_rank(rank, model, barrier):
+        with model.expert_parallelism.update_experts():
+            parameters.update(model.expert_parallelism.get_expert_parameters()[0, 0])
+            parameters["down_proj"].data.fill_(2)
+        assert [f"{each.data[0, 0]:.0f}" for each in parameters.values()] == ["2", "2"]
+
+    parameters = {}
+    monkeypatch.setattr(_expert_handles, "copy_weights", copy_after_the_write_of_another_thread)
+    with start_model_cluster(1) as cluster, ThreadPoolExecutor() as pool:
+        run_model_ranks(cluster, check_rank, create_models(1))
 
 
 @pytest.mark.parametrize("fault", ["exception", "different_replicas", "missed_replica"])

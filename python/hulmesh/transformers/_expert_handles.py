@@ -53,7 +53,7 @@ class ExpertStore:
                 _reject_write(key, name)
             return weights[name]
         if is_write and key not in staged:
-            staged[key] = copy_weights(weights)
+            staged.setdefault(key, copy_weights(weights))  # Another thread may have been first.
         return staged.get(key, weights)[name]
 
 
@@ -190,6 +190,9 @@ class ExpertHandle(torch.Tensor):
 
     def tolist(self) -> Any:
         return self.copy_values().tolist()
+
+    def __format__(self, format_spec: str) -> str:
+        return format(self.item(), format_spec) if self.dim() == 0 else repr(self)
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.copy_values().__reduce_ex__(protocol)

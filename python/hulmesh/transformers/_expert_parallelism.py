@@ -165,6 +165,7 @@ class ExpertParallelism:
         job_id = f"{model_id}@launch-{launch_id}" if launch_id else model_id
         self._peers = PeerProcesses(state_dir, rank, size, model_id, job_id, self._timeout)
         self._peers.reject_training_processes()
+        is_restarted = self._peers.has_connected(rank)
         with contextlib.ExitStack() as undo:
             worker = self._connect_rank(
                 batched_expert_fn=experts.run_experts,
@@ -178,7 +179,7 @@ class ExpertParallelism:
             undo.callback(worker.close, wait=False)
             group = self._connect_rank(world=range(size), group_name=job_id, model_id=job_id)
             undo.pop_all()
-        self._state = ServingState(worker, group, experts)
+        self._state = ServingState(worker, group, experts, is_restarted)
         self._cleanup.callback(self._disconnect)
         if not is_movable:  # The placement may have changed while the experts were read.
             experts.load_experts(rank, read_rank_experts(worker, rank, self._timeout))

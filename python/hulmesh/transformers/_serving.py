@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from hulmesh.client import Client
-from hulmesh.errors import Error, OutcomeUnknown, RankLost, StepFailed
+from hulmesh.errors import Error, IterationFailed, OutcomeUnknown, RankLost, StepFailed
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._group_steps import (
     append_hint,
@@ -28,13 +28,18 @@ VERSION_HINT = "all processes must make this call, and a restarted one needs the
 
 class ServingState:
     """`client` is the worker, and a job of its own, so no process waits for the steps of another.
-    `group` belongs to the job of all processes."""
+    `group` belongs to the job of all processes. `is_restarted` means that an earlier process had
+    this rank in that job."""
 
-    def __init__(self, client: Client, group: Client, experts: LocalExperts) -> None:
+    def __init__(
+        self, client: Client, group: Client, experts: LocalExperts, is_restarted: bool
+    ) -> None:
         self.client = client
         self.group = group
         self._experts = experts
         self._candidate = experts.weights.version  # Of the latest update.
+        self._update_count = 0  # Includes the failed ones.
+        self._needs_update_count = is_restarted
         self._update_thread: threading.Thread | None = None
         self._has_group_steps = False  # Since the end of the previous pass.
         self._awaits_group_step = False  # The others are within the layers of a lockstep pass.
@@ -76,7 +81,8 @@ class ServingState:
         with self._experts.hold_experts():
             old_version, self._candidate = weights.version, weights.version
             try:
-                with append_hint(_UPDATE_HINT), self.group.run_iteration(0, allow_lost_ranks=True):
+                with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
+                    index = self._enter_update(scope)
                     with append_hint(VERSION_HINT):
                         step = compare_values(self.group, "update", old_version.name)
                     with self._stage_writes():
@@ -92,9 +98,25 @@ class ServingState:
             if self._candidate.name != old_version.name:
                 self._commit_version(self._candidate, changed)
         # No step may reach a worker of the old version. If this fails, such a step raises.
-        with contextlib.suppress(Error), self.group.run_iteration(1, allow_lost_ranks=True):
+        with contextlib.suppress(Error), self.group.run_iteration(index + 1, allow_lost_ranks=True):
             pass
         weights.delete_version(old_version)
+
+    def _enter_update(self, scope: contextlib.ExitStack) -> int:
+        """Pairs this update only with the one of the same number in the other processes, so a late
+        process fails those that it has missed. Returns the index of its iteration. The next index
+        is that of its final barrier."""
+        while True:
+            index, self._update_count = 2 * self._update_count, self._update_count + 1
+            try:
+                scope.enter_context(self.group.run_iteration(index, allow_lost_ranks=True))
+            except IterationFailed as error:
+                if not self._needs_update_count or error.next_index == index:
+                    raise
+                self._update_count = (error.next_index + 1) // 2
+            else:
+                self._needs_update_count = False
+                return index
 
     @contextlib.contextmanager
     def _stage_writes(self) -> Iterator[None]:

@@ -155,6 +155,13 @@ def guard_saving(
     model.save_pretrained = check_and_save_model
 
 
+def _is_strict_load() -> bool:
+    """PyTorch passes `strict=True` to every hook, and reports missing keys after the last."""
+    code = torch.nn.Module.load_state_dict.__code__
+    frames = traceback.walk_stack(sys._getframe())
+    return next((frame.f_locals["strict"] for frame, _ in frames if frame.f_code is code), False)
+
+
 def guard_loading(model: Any, update_experts: Callable[[], Any]) -> None:
     """Makes `load_state_dict` of `model`, or of a wrapper, an update if it is given experts."""
 
@@ -163,9 +170,15 @@ def guard_loading(model: Any, update_experts: Callable[[], Any]) -> None:
     ) -> None:
         if not any(key.startswith(prefix) and ".local_experts." in key for key in state_dict):
             return
+        is_strict = _is_strict_load()
         with update_experts():
             for key, handle in module.named_parameters(prefix.removesuffix(".")):
                 value = state_dict.get(key)
+                if isinstance(handle, ExpertHandle) and value is None and is_strict:
+                    raise InvalidArgument(
+                        f"the state lacks {key} of this process; load the state that this rank "
+                        "has saved with the same placement"
+                    )
                 if not isinstance(handle, ExpertHandle) or not isinstance(value, torch.Tensor):
                     continue
                 if metadata.get("assign_to_params_buffers") or value.shape != handle.shape:
