@@ -210,6 +210,28 @@ def test_uneven_evaluation_follows_a_late_manual_update(is_joined):  # CN61
         assert cluster.get_status()["failed_step_count"] == 0
 
 
+@pytest.mark.parametrize("peer_action", ["evaluate", "join_passes", "exit"])
+def test_evaluation_follows_a_failed_iteration(peer_action):
+    def check_rank(rank, model, barrier):
+        parallelism = model.expert_parallelism
+        with (
+            pytest.raises(MemoryError if rank == 1 else hulmesh.IterationFailed),
+            parallelism.run_iteration(7),
+        ):
+            run_backward(model, rank)
+            if rank == 1:
+                raise MemoryError
+        with pytest.raises(hulmesh.Error, match=r"run_iteration\(index\)"):
+            run_backward(model, rank)
+        with parallelism.join_passes() if peer_action == "join_passes" else parallelism:
+            if rank == 0 or peer_action == "evaluate":
+                assert_logits_are_close(compute_logits(model.eval()), expected)
+
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
 @pytest.mark.parametrize("is_peer_training", [True, False])
 def test_uneven_evaluation_without_a_join_names_it(is_peer_training):
     def check_rank(rank, model, barrier):

@@ -76,6 +76,7 @@ class TrainingState:
         self._layer_count = len(experts.modules)
         self._has_peers = has_peers
         self._has_failed = has_failed  # The processes may be at different batches.
+        self._failed_index: int | None = None  # Of the iteration that has set `_has_failed`.
         self._is_in_iteration = False
         self._pending_activity: _Activity | None = None  # Of a pass that has not voted.
         self._first_recorded_layer = self._layer_count
@@ -84,12 +85,16 @@ class TrainingState:
         """With `wait`, takes part in the others' evaluation until all are closing."""
         try:
             with contextlib.suppress(Error):  # The other processes raise it.
-                if wait and not self._has_failed:
+                if wait:
+                    self._skip_failed_iteration(FINISH_TIMEOUT)
+                    self._check_pairing()
                     self._take_empty_passes(_Activity.EXITING, FINISH_TIMEOUT)
         finally:
             self.client.close(wait=False)
 
     def begin_pass(self, is_training: bool) -> None:
+        if not is_training:
+            self._skip_failed_iteration(None)
         self._check_pairing()
         self._pending_activity = _Activity.TRAINING if is_training else _Activity.EVALUATING
 
@@ -120,21 +125,23 @@ class TrainingState:
                 self.client.reject_step(reason)
 
     @contextlib.contextmanager
-    def run_iteration(self, index: int) -> Iterator[None]:
+    def run_iteration(self, index: int, timeout: float | None = None) -> Iterator[None]:
         if self._is_in_iteration:
             raise Error(f"run_iteration({index}) is within another iteration")
-        self._has_failed = True
-        with self.client.run_iteration(index):
+        iteration = self.client.run_iteration(index, timeout=timeout)
+        self._has_failed, self._failed_index = True, index
+        with iteration:
             self._has_failed, self._is_in_iteration = False, True
             try:
                 yield
                 self._check_pairing()
             finally:
                 self._has_failed, self._is_in_iteration = True, False
-        self._has_failed = False
+        self._has_failed, self._failed_index = False, None
 
     @contextlib.contextmanager
     def join_passes(self) -> Iterator[None]:
+        self._skip_failed_iteration(None)
         try:
             yield
             self._check_pairing()
@@ -143,6 +150,12 @@ class TrainingState:
         except BaseException as error:
             self.abort_pass(error)
             raise
+
+    def _skip_failed_iteration(self, timeout: float | None) -> None:
+        """Repeats it without passes, which pairs the processes again if all have stopped there."""
+        if self._failed_index is not None and not self._is_in_iteration:
+            with append_hint(_JOIN_HINT), self.run_iteration(self._failed_index, timeout):
+                pass
 
     def _check_pairing(self) -> None:
         if self._has_failed and self._has_peers:
