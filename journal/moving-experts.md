@@ -62,6 +62,9 @@ Three CPU processes ran a model with three MoE layers and eight experts, on a he
 | Update of all experts, without files | | 98, 74 |
 
 - The default model id reads all experts. Eight threads hashed 4.7 and 6.2 GB/s from memory; for a large checkpoint, the disk is the limit unless the caller passes `model_id`.
+  When each process hashed them all, the start of four processes on a 2.4 GB checkpoint took 6.1 CPU seconds each, against 2.2 to 2.5 in version 0.4.0. SHA-256 alone took 2.2, so fewer copies could not close the gap.
+  Processes that read the same files (by inode, size and times) now take batches from a counter in the process group's store and publish the digests there: 2.7 seconds. Each still verifies the experts that it loads.
+  A cache on disk would also serve restarts, but needs a writable directory and an eviction rule.
 - A pass in training takes one more step, and an update one for each layer and six more.
 - An update holds a second copy of each written expert. Staging in host memory was not built, since operators would mix devices.
 - Uneven evaluation after training needs `join_passes()`, and recovery from an exception needs `run_iteration(index)`.

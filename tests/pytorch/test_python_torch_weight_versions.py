@@ -1,5 +1,6 @@
 """A pass of a parallelized model uses one version of the experts, and updates are atomic."""
 
+import itertools
 import json
 import multiprocessing
 import os
@@ -63,6 +64,44 @@ def test_model_and_its_directory_have_the_same_id(tmp_path, model_type):
     expected = compute_logits(create_model(model_type))
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, [create_model(model_type), tmp_path])
+
+
+def test_processes_share_the_digests_of_the_same_files_only(tmp_path):
+    from hulmesh.transformers._versions import open_versioned_weights
+    from hulmesh.transformers._weights import (
+        CheckpointWeights,
+        find_experts_modules,
+        load_model_without_experts,
+    )
+
+    def hash_checkpoint(store, dtype=torch.bfloat16, read_error_index=None):
+        """Returns the model id and the number of experts that were read."""
+
+        def read_expert(*key):
+            if next(counter) == read_error_index:
+                raise MemoryError
+            return CheckpointWeights.read_expert(source, *key)
+
+        model, counter = load_model_without_experts(tmp_path, dtype), itertools.count()
+        source = CheckpointWeights(tmp_path, model, [dtype] * 3)
+        source.read_expert = read_expert
+        modules = list(find_experts_modules(model).values())
+        weights = open_versioned_weights(source, modules, None, None, None, store)
+        return weights.version.base_id, next(counter)
+
+    create_model().save_pretrained(tmp_path)
+    store, (expected_id, read_count) = (
+        torch.distributed.HashStore(),
+        hash_checkpoint(torch.distributed.HashStore()),
+    )
+    assert read_count == 24
+    with pytest.raises(MemoryError):  # Within the second batch, which it has taken.
+        hash_checkpoint(store, read_error_index=20)
+    assert hash_checkpoint(store) == (expected_id, 8)
+    assert hash_checkpoint(store) == (expected_id, 0)
+    assert hash_checkpoint(store, torch.float32)[0] != expected_id
+    create_model(seed=1).save_pretrained(tmp_path)
+    assert hash_checkpoint(store)[0] != expected_id
 
 
 def test_second_launch_of_a_model_is_rejected_and_does_not_join_the_first():

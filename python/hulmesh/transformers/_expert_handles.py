@@ -28,6 +28,7 @@ _ALIASING_METHODS = {
     torch.Tensor.storage,
     torch.Tensor.untyped_storage,
 }
+_COPY_OPERATORS = (torch.ops.aten.clone.default, torch.ops.aten._to_copy.default)
 
 
 class ExpertStore:
@@ -103,6 +104,8 @@ class ExpertHandle(torch.Tensor):
     ) -> Any:
         if function is torch.ops.prim.device.default:
             return arguments[0]._source.device
+        if function is torch.ops.aten.detach.default:  # `state_dict()` and `.data` need no values.
+            return arguments[0]._create_view(arguments[0])
         if function is torch.ops.aten.copy_.default and cls.is_same_view(*arguments[:2]):
             return arguments[0]
         options, schema = options or {}, function._schema
@@ -119,7 +122,8 @@ class ExpertHandle(torch.Tensor):
             written_ids &= set(map(id, tree_leaves(written)))
         views = {id_: each._resolve_view(id_ in written_ids) for id_, each in handles.items()}
         # Other schemas omit writes too, as that of `batch_norm` does, so a reader gets a copy.
-        copied_ids = set() if function.is_view else views.keys() - written_ids
+        is_reader = function.is_view or function in _COPY_OPERATORS
+        copied_ids = set() if is_reader else views.keys() - written_ids
         operands = views | {id_: views[id_].clone() for id_ in copied_ids}
         arguments, options = tree_map_only(
             cls, lambda each: operands[id(each)], (arguments, options)
@@ -136,11 +140,14 @@ class ExpertHandle(torch.Tensor):
                         return handle
                     if id_ in copied_ids:
                         handle._reject_alias()
-                    with torch.inference_mode(handle.is_inference()):
-                        return cls(handle._source, output)
+                    return handle._create_view(output)
             return output
 
         return tree_map(wrap_alias, outputs)
+
+    def _create_view(self, view: torch.Tensor) -> Self:
+        with torch.inference_mode(self.is_inference()):
+            return type(self)(self._source, view)
 
     def _resolve_view(self, is_write: bool) -> torch.Tensor:
         storage = self._source.get_tensor(is_write).untyped_storage()

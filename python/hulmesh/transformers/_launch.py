@@ -31,20 +31,35 @@ def get_cluster_flags(modules: list[Any]) -> dict[str, int]:
     }
 
 
+def _is_process_group(group: Any) -> bool:
+    return torch.distributed.is_initialized() and isinstance(group, torch.distributed.ProcessGroup)
+
+
+def get_store(group: Any) -> Any:
+    """Returns the key-value store of a process group, or a private one without that. Unlike a
+    collective, it needs no GPU and waits for no process."""
+    if _is_process_group(group):
+        return torch.distributed.distributed_c10d._get_default_store()
+    return torch.distributed.HashStore()
+
+
 def get_launch_id(group: Any) -> str:
     """Returns a random id that the processes of a process group share, or "" without one."""
-    if not (
-        torch.distributed.is_initialized() and isinstance(group, torch.distributed.ProcessGroup)
-    ):
+    if not _is_process_group(group):
         return ""
-    # The first process sets it. Unlike a broadcast, this needs no GPU and waits for no process.
-    store = torch.distributed.distributed_c10d._get_default_store()
-    return store.compare_set("hulmesh/launch_id", "", secrets.token_hex(8)).decode()
+    return get_store(group).compare_set("hulmesh/launch_id", "", secrets.token_hex(8)).decode()
 
 
 def _destroy_process_group() -> None:
     if torch.distributed.is_initialized():
         torch.distributed.destroy_process_group()
+
+
+def create_process_group() -> Any:
+    torch.distributed.init_process_group("gloo")
+    # torchrun's store keeps this group's addresses, so a second one cannot connect.
+    atexit.register(_destroy_process_group)
+    return torch.distributed.group.WORLD
 
 
 def start_cluster(
@@ -58,11 +73,6 @@ def start_cluster(
         cleanup.callback(directory.remove)
         path = directory.path
     else:
-        if group is None:
-            torch.distributed.init_process_group("gloo")
-            # torchrun's store keeps this group's addresses, so a second one cannot connect.
-            atexit.register(_destroy_process_group)
-            group = torch.distributed.group.WORLD
         path = cleanup.enter_context(RankGroup(group, None).share_directory())
     # Machine m has the experts of shards m, m + 1, and so on.
     shards = np.full(size * -(-expert_count // size), -1)

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import hashlib
+import itertools
 import json
 import os
 import uuid
@@ -20,6 +21,7 @@ from hulmesh.transformers._weights import ExpertKey, ExpertWeights, WeightSource
 Digests: TypeAlias = dict[ExpertKey, str]  # Hexadecimal SHA-256 values.
 
 _HASHING_THREAD_COUNT = 8  # Each has one expert in memory.
+_HASHING_BATCH_SIZE = 2 * _HASHING_THREAD_COUNT  # Experts.
 
 
 def compute_digest(weights: ExpertWeights) -> str:
@@ -30,11 +32,27 @@ def compute_digest(weights: ExpertWeights) -> str:
     return digest.hexdigest()
 
 
-def _compute_source_digests(source: WeightSource, layer_count: int, expert_count: int) -> Digests:
-    keys = [(layer, expert) for layer in range(layer_count) for expert in range(expert_count)]
+def _compute_source_digests(source: WeightSource, keys: list[ExpertKey], store: Any) -> Digests:
+    """Processes that read the same files divide the work through their `store`. None waits for
+    another: it also hashes the batches that others have taken and not finished."""
+    prefix = f"hulmesh/digests/{hashlib.sha256(source.identity.encode()).hexdigest()}"
+    starts = range(0, len(keys), _HASHING_BATCH_SIZE)
+    batches = [keys[start : start + _HASHING_BATCH_SIZE] for start in starts]
     with ThreadPoolExecutor(_HASHING_THREAD_COUNT) as pool:
-        digests = pool.map(lambda key: compute_digest(source.read_expert(*key)), keys)
-        return dict(zip(keys, digests, strict=True))
+
+        def get_batch_digests(index: int) -> list[str]:
+            name = f"{prefix}/{index}"
+            if not store.check([name]):
+                digests = pool.map(
+                    lambda key: compute_digest(source.read_expert(*key)), batches[index]
+                )
+                store.set(name, " ".join(digests))
+            return store.get(name).decode().split()
+
+        while (index := store.add(prefix, 1) - 1) < len(batches):
+            get_batch_digests(index)
+        digests = [each for index in range(len(batches)) for each in get_batch_digests(index)]
+    return dict(zip(keys, digests, strict=True))
 
 
 def _hash_manifest(model_id: str, digests: Digests) -> str:
@@ -230,15 +248,17 @@ def open_versioned_weights(
     model_id: str | None,
     directory_path: str | os.PathLike[str] | None,
     version_name: str | None,
+    store: Any,
 ) -> VersionedWeights:
-    """Takes the arguments of `parallelize`. Without `model_id`, reads all experts of `source`."""
+    """Takes the arguments of `parallelize`. Without `model_id`, hashes all experts of `source`."""
     if version_name is not None and directory_path is None:
         raise InvalidArgument(f"version={version_name!r} needs a version_directory")
     directory = None if directory_path is None else VersionDirectory.create(directory_path)
     digests: Digests = {}
     if not model_id:
         expert_count = modules[0].expert_shapes["down_proj"][0]
-        digests = _compute_source_digests(source, len(modules), expert_count)
+        keys = list(itertools.product(range(len(modules)), range(expert_count)))
+        digests = _compute_source_digests(source, keys, store)
         model_id = f"{modules[0].config.model_type}-{_hash_manifest('', digests)}"
     version = Version(model_id, {})
     if directory is not None and version_name is not None:

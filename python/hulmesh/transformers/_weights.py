@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import uuid
 import weakref
 from collections.abc import Iterable
 from pathlib import Path
@@ -126,6 +127,8 @@ def load_model_without_experts(checkpoint: str | os.PathLike[str], dtype: torch.
 
 
 class WeightSource(Protocol):
+    identity: str  # Equal in two processes only if they read the same files in the same way.
+
     def read_expert(self, layer: int, expert: int) -> ExpertWeights:
         """The result may share memory with the source."""
 
@@ -134,6 +137,7 @@ class ModelWeights:
     """The parameters that `remove_expert_weights` has taken from each layer."""
 
     def __init__(self, layers: list[ExpertWeights], dtypes: list[torch.dtype]) -> None:
+        self.identity = uuid.uuid4().hex
         self._layers, self._dtypes = layers, dtypes
         synchronize_devices(each for weights in layers for each in weights.values())
 
@@ -152,6 +156,8 @@ class _TensorFile:
         self._descriptor = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor).atexit = False
         self._version = self._read_version()
+        status = os.fstat(self._descriptor)
+        self.identity = (status.st_ino, status.st_ctime_ns, *self._version)
         self._file: Any = safetensors.safe_open(path, "pt")
         self.keys: list[str] = self._file.keys()
 
@@ -203,7 +209,9 @@ class CheckpointWeights:
         renamings = [each for each in transforms if isinstance(each, WeightRenaming)]
         # By the name of the experts module and the rest of the key, after Transformers' renaming.
         self._tensors: dict[tuple[str, str], tuple[_TensorFile, str]] = {}
-        for file in _open_files(self._directory, model.config):
+        files = _open_files(self._directory, model.config)
+        self.identity = repr(([each.identity for each in files], self._prefixes, dtypes))
+        for file in files:
             for key in file.keys:
                 name = key
                 for renaming in renamings:

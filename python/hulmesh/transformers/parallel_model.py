@@ -15,9 +15,11 @@ from hulmesh.errors import InvalidArgument
 from hulmesh.transformers._expert_parallelism import ExpertParallelism
 from hulmesh.transformers._launch import (
     check_settings,
+    create_process_group,
     get_cluster_flags,
     get_launch_id,
     get_rank_and_size,
+    get_store,
     start_cluster,
 )
 from hulmesh.transformers._local_experts import LocalExperts
@@ -124,8 +126,8 @@ def parallelize(
         lockstep: Runs each expert once a layer, for the tokens of all processes, which saves CPU
             time (journal/whole-models.md). Off by default, since all processes must then run the
             same number of forward passes, and the death of one refuses tokens in that layer.
-        model_id: Identifies the experts' weights; by default a hash of all of them, for which each
-            process reads every expert once.
+        model_id: Identifies the experts' weights; by default a hash of all of them. Processes of a
+            process group that read the same files divide that work, and any other reads them all.
         timeout: Seconds for the other processes to load their experts, for each layer, and for an
             absent machine to return before its process counts as dead.
     """
@@ -158,14 +160,18 @@ def parallelize(
         source: WeightSource = ModelWeights(layers, dtypes)
         if checkpoint is not None:
             source = CheckpointWeights(checkpoint, model, dtypes)
-        weights = open_versioned_weights(source, modules, model_id, version_directory, version)
+        state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
+        if not state_dir and group is None and size > 1:
+            group = create_process_group()
+        weights = open_versioned_weights(
+            source, modules, model_id, version_directory, version, get_store(group)
+        )
         experts = LocalExperts(modules, weights, model.device, dtypes)
         for module in modules:
             undo.callback(delattr, module, "local_experts")
         parallelism = ExpertParallelism(model, experts, lockstep, timeout)
         undo.callback(parallelism.close, wait=False)
         flags = get_cluster_flags(modules)
-        state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
         state_dir = state_dir or start_cluster(parallelism._cleanup, flags, group, size, replicas)
         with connect(state_dir, timeout=timeout) as observer:
             check_settings(observer.settings, flags)
