@@ -78,7 +78,7 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
 
 void Rebalancer::UpdateHosts() {
   may_have_work_ = true;
-  live_hosts_ = GetServingHosts() | state_.busy_workers;
+  live_hosts_ = (state_.view.members - state_.absent_workers) | state_.busy_workers;
   const PlacementVersion version = state_.registry.placements.GetCurrent().version;
   bool has_changed = std::exchange(placement_version_, version) != version;
   if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {

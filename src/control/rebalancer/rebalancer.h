@@ -116,7 +116,7 @@ class Rebalancer {
   std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.
   std::map<MachineId, LoadBackoff> backoffs_;
   std::map<MachineId, CrashBackoff> crash_backoffs_;
-  MachineSet live_hosts_;    // `serving_hosts_`, and the workers that were busy at that time.
+  MachineSet live_hosts_;    // `serving_hosts_`, and the busy workers and those of other models.
   MachineSet polled_hosts_;  // The value of `live_hosts_` in UpdateCrashBackoffs.
   Time next_collection_time_{};
   Time next_change_time_{};

@@ -53,7 +53,7 @@ class RebalancerTest : public testing::Test {
     return driver_.GetPlacement().ListLiveHosts(0, driver_.GetState().view.members);
   }
 
-  const ClusterConfig config_ = MakeConfig();
+  ClusterConfig config_ = MakeConfig();
   RebalancerDriver driver_{config_};
   Random random_{1, RandomStream::kExpertIds};
 };
@@ -149,6 +149,31 @@ TEST_F(RebalancerTest, BusyWorkersAreInNoCrashLoop) {
     state.busy_workers = state.absent_workers;
     RunSkewedSteps(3, 3);
     state.absent_workers = state.busy_workers = {};
+    RunSkewedSteps(5, 3);
+    EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
+  }
+}
+
+TEST_F(RebalancerTest, WorkersThatChangeTheirModelIdAreInNoCrashLoop) {
+  ClusterState& state = driver_.GetState();
+  config_.expert_mode = ExpertMode::kClient;
+  const MachineSet early_hosts = MachineSet::MakeFull(kMachineCount) - MachineSet::MakeFull(48);
+  const auto set_model_id = [&](ClientId client, const std::string& model_id) {
+    state.registry.workers.AttachWorker(
+        {.id = client, .model_id = model_id, .serves_experts = true, .expert_slot_count = 4},
+        client == 1 ? MachineSet::MakeFull(48) : early_hosts, state.registry.position);
+  };
+  const MachineRanges ranks(MachineSet::MakeFull(1));
+  state.registry.ApplyEntry(JobCreated{1, 1, ranks});
+  state.registry.ApplyEntry(ClientAttached{1, {.id = 3}, 1, ranks, ranks});
+  std::string model_id = "0";
+  for (const ClientId client : {1, 2}) set_model_id(client, model_id);
+  RunSkewedSteps(1, 3);
+  for (int update_count = 1; update_count <= 2; ++update_count) {
+    state.registry.ApplyEntry(JobStarted{1, std::exchange(model_id, model_id + "0")});
+    set_model_id(2, model_id);
+    RunSkewedSteps(3, 3);
+    set_model_id(1, model_id);
     RunSkewedSteps(5, 3);
     EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
   }
