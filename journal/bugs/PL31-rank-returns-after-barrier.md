@@ -16,12 +16,8 @@ A barrier is not in the log, so the root admits the rank into the step. The host
 ## Fix
 
 A host past its barrier marks new slots as late. A source that gets that answer before it has ever been delivered has missed the barrier.
-Its node records the rank as lost in that call, which raises `RankLost`, and the step commits for the others.
-
-## Cost
-
-A client whose ranks are all lost in this way then joins, which fails one step.
+The step then fails with `JOIN`. At first the rank was recorded as lost instead, which caused [JB82](JB82-late-rank-misses-a-further-step.md).
 
 ## Test
 
-`test_rank_that_returns_after_the_barrier_is_lost_in_that_step`; the simulator no longer excuses such refusals.
+`test_rank_that_returns_after_the_barrier_fails_that_step_and_misses_none`; the simulator no longer excuses such refusals.

@@ -139,7 +139,9 @@ def test_dispatch_of_different_dtypes_fails_unless_one_has_no_tokens(fp8_token_c
         list(executor.map(run_rank, range(3)))
 
 
-def test_rank_that_returns_after_the_barrier_is_lost_in_that_step():
+@pytest.mark.parametrize("empty_step_count", [0, 1])
+def test_rank_that_returns_after_the_barrier_fails_that_step_and_misses_none(empty_step_count):
+    """PL31 and JB82."""
     with (
         start_four_machines([0, 1, -1, -1, 2, 3, -1, -1]) as cluster,
         cluster.connect([0, 2], world=range(3)) as client,
@@ -147,22 +149,34 @@ def test_rank_that_returns_after_the_barrier_is_lost_in_that_step():
         ThreadPoolExecutor() as executor,
     ):
 
-        def run_returning_rank():
-            handle = returning_client.dispatch({1: make_batch(client.settings, 8)})
-            return combine_slot_terms(returning_client, handle)
+        def run_step(caller, batches):
+            result = combine_slot_terms(caller, caller.dispatch(batches))
+            assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+            assert result.lost_ranks == []
 
-        first_call = executor.submit(run_returning_rank)
-        combine_slot_terms(client, client.dispatch({}))
-        first_call.result()
+        def run_step_on_all_ranks():
+            call = executor.submit(run_step, returning_client, late_batches)
+            run_step(client, batches)
+            call.result()
+
+        def run_late_steps():
+            for _ in range(empty_step_count):
+                run_step(returning_client, {})
+            with pytest.raises(hulmesh.StepFailed, match="rank 1 has returned after"):
+                run_step(returning_client, late_batches)
+
+        batches, late_batches = ({rank: make_batch(client.settings, 8)} for rank in (0, 1))
+        run_step_on_all_ranks()
         cluster.inject_fault("kill", machine=1)
         wait_for_member_count(cluster, 3)
-        batches = {0: make_batch(client.settings, 8)}
-        handle = client.dispatch(batches)
+        handles = [client.dispatch(batches) for _ in range(empty_step_count + 1)]
         cluster.inject_fault("restart", machine=1)
         wait_until(lambda: not any(job["lost_ranks"] for job in cluster.get_status()["jobs"]))
-        late_call = executor.submit(run_returning_rank)
-        result = combine_slot_terms(client, handle)
-        assert_results_equal(result, batches, expert_fn=run_scaling_expert)
-        assert result.lost_ranks == [1]
-        with pytest.raises(hulmesh.RankLost):
-            late_call.result()[1]
+        late_steps = executor.submit(run_late_steps)
+        for handle in handles[:-1]:
+            assert combine_slot_terms(client, handle).lost_ranks == []
+        with pytest.raises(hulmesh.StepFailed) as failure:
+            combine_slot_terms(client, handles[-1])
+        assert failure.value.reason == hulmesh.FailureReason.JOIN
+        late_steps.result()
+        run_step_on_all_ranks()

@@ -96,9 +96,3 @@ def test_short_step_is_detoured_around_a_link_at_half_of_its_rate(run_hulmesh, t
 @pytest.mark.xfail(reason="NW11: detours add 20% to 40%", raises=AssertionError)
 def test_short_step_keeps_the_load_promise_during_a_slowdown(run_hulmesh, tmp_path):
     assert max(simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, "at=dispatch", 1)) <= 1.2
-
-
-@pytest.mark.xfail(reason="JB82: a rank misses a step while it attaches again", strict=False)
-def test_late_rank_misses_only_the_steps_whose_barriers_it_has_missed(run_hulmesh):
-    process = run_hulmesh("simulate", "--campaign", "104001501", check=False)
-    assert "1 seeds, 0 violations" in process.stdout

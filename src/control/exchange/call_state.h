@@ -15,8 +15,6 @@ struct SourceState {
   // Two-call mode: the barrier has passed, or each token is refused or has reached hosts that are
   // in the call. It becomes false again in a new epoch, and when such a host is lost.
   bool is_delivered = false;
-  // Two-call mode: the other ranks have passed the barrier without this one. Final.
-  bool has_missed_barrier = false;
   // Sealed, and confirmed by all holders in this epoch. In two-call mode, only after the barrier.
   std::optional<ResultSummary> confirmed;
   std::optional<Failure> failure;  // Final. The source has stopped, and the call must fail.

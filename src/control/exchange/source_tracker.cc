@@ -85,11 +85,18 @@ SourceState SourceTracker::GetState() const {
   if (is_dropped_) return {};
   if (failure_) return {.failure = failure_};
   SourceState state{.has_all_rows = batch_ == nullptr || batch_->HasAllRows()};
-  if (std::ranges::any_of(shard_progress_, &SourceProgress::has_missed_barrier))
-    return {.has_all_rows = true, .has_missed_barrier = true};
+  if (std::ranges::any_of(shard_progress_, &SourceProgress::has_missed_barrier)) {
+    return {.failure = Failure{FailureCode::kJoin,
+                               fmt::format("rank {} has returned after the other ranks' dispatch; "
+                                           "all ranks must continue from a common point",
+                                           context_.machine)}};
+  }
   state.are_tokens_finished = AreTokensFinished();
   state.is_delivered = tag_.is_two_call != 0 && state.has_all_rows && IsDelivered();
-  if (!has_sent_seal_ || (tag_.is_two_call != 0 && !has_passed_barrier_)) return state;
+  // Until a shard has passed the barrier, it can still report that it lacked memory for a token.
+  const bool awaits_barrier =
+      tag_.is_two_call != 0 && barrier_shard_count_ < context_.shards.GetCount();
+  if (!has_sent_seal_ || awaits_barrier) return state;
   const BackupState backup = context_.store.GetBackupState(id_.call);
   if (backup.is_confirmed) state.confirmed = backup.summary;
   return state;
@@ -127,8 +134,9 @@ void SourceTracker::HandleEvent(std::size_t /*shard_index*/,
 
 void SourceTracker::HandleEvent(std::size_t /*shard_index*/,
                                 const shard_event::BarrierPassed& /*event*/) {
-  if (++barrier_shard_count_ == context_.shards.GetCount() && phase_ != Phase::kStopped)
-    context_.send_to_client(connection_, EncodeClientMessage(DispatchComplete{tag_.index}));
+  if (++barrier_shard_count_ < context_.shards.GetCount() || phase_ == Phase::kStopped) return;
+  context_.send_to_client(connection_, EncodeClientMessage(DispatchComplete{tag_.index}));
+  MarkChanged();
 }
 
 Failure SourceTracker::DescribeWorkerConflict(const UnavailableSlots& answer) const {

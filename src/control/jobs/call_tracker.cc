@@ -397,7 +397,6 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   }
   if (call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) return;
   const SourceState source = exchange_.GetSourceState(id);
-  if (source.has_missed_barrier) call.has_missed_barrier = has_missed_barrier_ = true;
   if (source.are_tokens_finished) call.tokens_time = std::min(call.tokens_time, now_);
   if (source.confirmed) call.confirmation_time = std::min(call.confirmation_time, now_);
   if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
@@ -474,14 +473,6 @@ CallProgress CallTracker::MakeProgress(const Inquiry& inquiry, const CallWait& w
     progress.phase = source.are_tokens_finished ? CallPhase::kFinished : CallPhase::kRunning;
   }
   return progress;
-}
-
-bool CallTracker::HasMissedBarrier(JobId job) const {
-  const auto job_calls = job_calls_.find(job);
-  return job_calls != job_calls_.end() &&
-         std::ranges::any_of(job_calls->second.calls, [](const auto& entry) {
-           return entry.second.has_missed_barrier && !entry.second.failure;
-         });
 }
 
 CallIndex CallTracker::FindFirstIncompleteCall(const Job& job) const {

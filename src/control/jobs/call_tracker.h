@@ -43,10 +43,6 @@ class CallTracker {
 
   [[nodiscard]] CallProgress MakeProgress(const Inquiry& inquiry, const CallWait& wait) const;
   [[nodiscard]] std::size_t GetOpenCallCount(JobId job) const;
-  // True if this rank has returned into a two-call step of `job` after its barrier.
-  [[nodiscard]] bool HasMissedBarrier(JobId job) const;
-  // Returns whether that may have become true for a job since the previous call.
-  [[nodiscard]] bool TakeMissedBarrierFlag() { return std::exchange(has_missed_barrier_, false); }
   // Returns the first call of `job` that this node cannot finish without its client.
   [[nodiscard]] CallIndex FindFirstIncompleteCall(const Job& job) const;
   // Returns one more than the latest call of `job` that this process has accepted, or 0.
@@ -75,7 +71,6 @@ class CallTracker {
     Stage stage = Stage::kHeld;
     bool allows_delay = false;  // Of its commit.
     bool is_combined = false;
-    bool has_missed_barrier = false;
     bool has_sent_rejection = false;
     std::optional<Failure> failure;  // Once it is set, the call has no source.
     SentMessages sent;
@@ -143,7 +138,6 @@ class CallTracker {
   const Time& now_;
   std::map<JobId, JobCalls> job_calls_;
   std::set<JobId> changed_jobs_;
-  bool has_missed_barrier_ = false;
 };
 
 }  // namespace hulmesh

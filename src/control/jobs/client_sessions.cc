@@ -292,8 +292,7 @@ std::optional<RankDetachment> ClientSessions::FindDetachment(const Job& job) con
     const bool is_paused =
         job.HasTimedOut() && sessions_.at(connection).is_silent && HasPeers(job, rank->client);
     // A client that joins, or is paused, does not attach a lost rank on its new connection.
-    if (!is_paused && !calls_.HasMissedBarrier(job.id) && rank->status != RankStatus::kLost)
-      return std::nullopt;
+    if (!is_paused && rank->status != RankStatus::kLost) return std::nullopt;
   } else if (IsGone(rank->client)) {
     // A client that this process has never seen may be paused.
     has_client_left = departure_times_.contains(rank->client);

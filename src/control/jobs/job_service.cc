@@ -160,7 +160,6 @@ void JobService::Poll(Duration scheduling_allowance) {
     }
   }
   calls_.Poll();
-  if (calls_.TakeMissedBarrierFlag()) sessions_.HandleRegistryChanged();
   if (std::exchange(are_waiters_outdated_, false)) notifier_.UpdateWaiters();
   for (const CallReport& report : outbox_.own_reports) AddReport(report);
   outbox_.own_reports.clear();

@@ -218,7 +218,6 @@ void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
 
 // A rank may be missing only if its client or machine has failed since its latest committed call.
 void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
-  if (HasMissedBarrier(outcome.call, rank)) return;
   const auto latest = latest_commits_.find({outcome.call.job, rank});
   SimulatedCallPointer call;
   Time timeout_time = kNever;
@@ -315,7 +314,10 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
     case FailureCode::kJoin:
       // Each rank may reject the call behind its own open dispatch.
       if (job.FindRejection(outcome.call.index) != nullptr ||
-          std::ranges::any_of(calls, &SimulatedCall::needs_join)) {
+          std::ranges::any_of(calls, &SimulatedCall::needs_join) ||
+          std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
+            return HasMissedBarrier(outcome.call, rank.rank);
+          })) {
         return true;
       }
       if (unannounced_join_counts_[outcome.call.job] == 0) return false;

@@ -331,7 +331,7 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
           !(token.ignores_missed_returns && HasSourceMissedEpoch(token, latest_return.epoch))) {
         hosts.Insert(ranks[index]);
       }
-      // LogChecker judges the loss of a rank, which needs no fault if it has missed the barrier.
+      // LogChecker judges the loss of a rank.
       if (call->is_discarded || call->error || !members.Contains(ranks[index]) ||
           call->client->GetConnectedTime(index) >= call->start_time ||
           history_.IsRankLost(id, ranks[index])) {
