@@ -136,7 +136,8 @@ struct AttachReply {
   AttachStatus status = AttachStatus::kRejected;
   JobId job = 0;
   std::string error;
-  HULMESH_FIELDS(attach_number, status, job, error)
+  Epoch epoch = 0;  // In which the root has answered.
+  HULMESH_FIELDS(attach_number, status, job, error, epoch)
 };
 
 enum class RankStatus : std::uint8_t { kAwaited, kActive, kJoining, kLost };

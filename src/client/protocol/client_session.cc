@@ -265,7 +265,7 @@ Time ClientSession::QueryOutcomes(Time now) {
 Time ClientSession::QueryMembers(std::size_t connection, Duration interval, Time now) {
   if (now >= status_request_time_ + interval) {
     status_request_time_ = now;
-    host_.SendMessage(connection, EncodeClientMessage(StatusRequest{ranks_.GetAnsweredNumber()}));
+    host_.SendMessage(connection, EncodeClientMessage(StatusRequest{}));
   }
   return status_request_time_ + interval;
 }
@@ -459,7 +459,7 @@ void ClientSession::HandleOutcome(std::size_t connection, const Outcome& outcome
 void ClientSession::HandleStatus(const StatusReply& reply) {
   for (std::size_t index = 0; index < options_.ranks.size(); ++index) {
     if (reply.status.members.Contains(options_.ranks[index])) continue;
-    ranks_.HandleEviction(index, reply.request_id);
+    ranks_.HandleEviction(index, reply.status.epoch);
   }
 }
 

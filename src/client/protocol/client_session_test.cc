@@ -54,7 +54,7 @@ class ClientSessionTest : public testing::Test, private SessionHost {
     const Attach request = requests.at(requests.size() - 1);
     attach_number_ = request.attach_number;
     const std::vector<MachineId> ranks = request.connected_ranks.ToSet().ToVector();
-    Deliver(ranks.front(), AttachReply{attach_number_, status, job});
+    Deliver(ranks.front(), AttachReply{attach_number_, status, job, "", epoch_});
     for (const MachineId rank :
          status == AttachStatus::kJobEnded ? std::vector<MachineId>() : ranks) {
       const bool is_active = status == AttachStatus::kActive;
@@ -150,6 +150,7 @@ class ClientSessionTest : public testing::Test, private SessionHost {
   Time now_ = 1000s;
   MachineSet world_;
   std::uint32_t attach_number_ = 0;
+  Epoch epoch_ = 0;
   std::set<MachineId> dead_machines_;
   std::vector<std::size_t> fetched_ranks_;
   std::optional<ClientSession> session_;
@@ -529,6 +530,19 @@ TEST_F(ClientSessionTest, EndsDispatchWithoutRankWhoseMachineWasEvicted) {
   EXPECT_FALSE(call->is_dispatched);
   Deliver(0, StatusReply{TakeSent<StatusRequest>(0).at(0).request_id,
                          {.members = MachineSet::MakeFull(1)}});
+  EXPECT_TRUE(call->is_dispatched);
+}
+
+TEST_F(ClientSessionTest, IgnoresAnEvictionThatPrecedesTheAttachment) {
+  epoch_ = 3;
+  ConnectSession(2, 2);
+  const CallPointer call = AddCall({.is_two_call = true});
+  Deliver(0, DispatchComplete{0});
+  Advance(300ms);
+  const std::uint64_t request_id = TakeSent<StatusRequest>(0).at(0).request_id;
+  Deliver(0, StatusReply{request_id, {.epoch = 2, .members = MachineSet::MakeFull(1)}});
+  EXPECT_FALSE(call->is_dispatched);
+  Deliver(0, StatusReply{request_id, {.epoch = 4, .members = MachineSet::MakeFull(1)}});
   EXPECT_TRUE(call->is_dispatched);
 }
 

@@ -173,7 +173,10 @@ bool RankAttachments::HandleAttachReply(const AttachReply& reply) {
     if (rank.attach_number == 0) continue;
     // A joining client has lost its other ranks too, although their nodes may not know that yet.
     const bool is_covered = rank.attach_number == attach_number_;
-    if (is_covered) rank.job = reply.job;
+    if (is_covered) {
+      rank.job = reply.job;
+      rank.epoch = reply.epoch;
+    }
     const RankState* state = FindState(index);
     if (reply.status == AttachStatus::kJobEnded ||
         (reply.status == AttachStatus::kJoining && !is_covered) ||
@@ -228,8 +231,8 @@ void RankAttachments::HandleExclusion(std::size_t rank_index, CallIndex index) {
   if (index >= ranks_[rank_index].begin_index) Evict(rank_index);
 }
 
-void RankAttachments::HandleEviction(std::size_t rank_index, std::uint32_t attach_number) {
-  if (attach_number >= ranks_[rank_index].attach_number) Evict(rank_index);
+void RankAttachments::HandleEviction(std::size_t rank_index, Epoch epoch) {
+  if (epoch >= ranks_[rank_index].epoch) Evict(rank_index);
 }
 
 void RankAttachments::Evict(std::size_t rank_index) {

@@ -31,10 +31,10 @@ class RankAttachments {
   [[nodiscard]] bool HandleAttachReply(const AttachReply& reply);
   void HandleRankState(std::size_t rank_index, RankState state);
   void HandleConnectionClosed(std::size_t rank_index, const std::string& error, Time now);
-  // The rank is not in the committed call `index`, or its machine was no member after the
-  // attachment `attach_number`. Its node may be paused, and unable to say so.
+  // The rank is not in the committed call `index`, or its machine is no member in `epoch`.
+  // Its node may be paused, and unable to say so.
   void HandleExclusion(std::size_t rank_index, CallIndex index);
-  void HandleEviction(std::size_t rank_index, std::uint32_t attach_number);
+  void HandleEviction(std::size_t rank_index, Epoch epoch);
   // Gives the rank up as lost, so that the next Attach covers it.
   void Detach(std::size_t rank_index);
   // Has the next Attach, which has the client's present description, cover all ranks.
@@ -86,7 +86,8 @@ class RankAttachments {
     CallIndex begin_index = 0;
     bool is_evicted = false;
     std::optional<RankState> log_state;
-    JobId job = 0;             // Of the reply to that request.
+    JobId job = 0;  // Of the reply to that request, as is the next.
+    Epoch epoch = 0;
     JobId first_open_job = 0;  // According to its node, the group's earlier jobs take no calls.
   };
 

@@ -117,6 +117,7 @@ std::set<JobId> AttachmentCoordinator::ProposeEntries() {
     } catch (const InvalidArgument& error) {
       response.reply = {attach.attach_number, AttachStatus::kRejected, 0, error.what()};
     }
+    response.reply.epoch = recorded_.epoch;
     responses_.emplace_back(sender, std::move(response));
   }
   // Only a successful write shows that this machine was still the root when it decided.
@@ -234,9 +235,14 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
   if (const MachineSet peers =
           state.workers.FindConflictingWorkers(attach.client, attach.connected_ranks.ToSet());
       !peers.IsEmpty()) {
-    // In a restart of all workers, the old ones may be about to leave.
-    return {attach.attach_number,
-            attach.attach_number == 1 ? AttachStatus::kDeferred : AttachStatus::kRejected, 0,
+    // In a restart of all workers, the old ones may be about to leave, so a new one waits. A first
+    // request can also be a repetition of one that is recorded.
+    const bool is_new =
+        attach.attach_number == 1 &&
+        std::ranges::none_of(attach.connected_ranks.ToSet().ToVector(), [&](MachineId machine) {
+          return state.workers.GetWorker(machine).client.id == attach.client.id;
+        });
+    return {attach.attach_number, is_new ? AttachStatus::kDeferred : AttachStatus::kRejected, 0,
             fmt::format("the worker of ranks={} cannot serve beside that of ranks={} ({}): one of "
                         "them replaces a former peer of the other, and without a model_id their "
                         "weights may differ; pass the same model_id to all workers, or restart "

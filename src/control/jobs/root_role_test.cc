@@ -333,6 +333,9 @@ TEST_F(RootRoleTest, DefersAReplacementWithoutModelIdAndRejectsThePeerThatReturn
   EXPECT_EQ(send_without_id(MakeAttach(20, 0)).status, AttachStatus::kActive);
   BeginEpoch({0, 1, 2, 3});
   EXPECT_EQ(send_without_id(MakeReturn(11, 1, job, 0)).status, AttachStatus::kRejected);
+  root_->HandleMessage(1, RankDetachment{job, 11, 1, 0, 0, /*has_client_left=*/true});
+  RecordEntries();
+  EXPECT_EQ(send_without_id(MakeAttach(11, 1)).status, AttachStatus::kRejected);
   EXPECT_EQ(send_without_id(MakeAttach(21, 1)).status, AttachStatus::kActive);
 }
 
