@@ -28,6 +28,7 @@ The alternative, a model id in each call, would have let a fast rank reach a pee
 - A call that a peer had already begun fails with `MODEL_MISMATCH`, since its tag has the old model.
 - Such a start keeps the job's start index. Otherwise it would count as a common restart, and forgive a rank's unresolved `OutcomeUnknown`.
 - A change does not count as a change of owner, or a job that started with the new id would fail at each worker that changed after it.
+- A worker that has changed before its peers counted as crashed if a step committed meanwhile, since no job ran its model yet. After two updates the rebalancer used 48 of 64 hosts. Its crash backoff now ignores models.
 
 The simulator changes one or all workers at random times. Its first report (1 of 1,500 seeds) was the checker's: it did not accept a worker that changed to the job's own model.
 
@@ -42,3 +43,6 @@ the old processes exit at different times, and after a restart of the cluster th
 | Reject once the peer's node confirms that it is connected | Exact for stale records, with a further message. Still breaks a restart whose old processes exit slowly. |
 | Admit it, and fail every step that needs both generations | The error reaches the job, not the process that caused it |
 | **Defer the attachment, and raise at the timeout of `connect`** | Chosen. No new timer or message; the client already repeats its request every 0.5 s. |
+
+At first every request with `attach_number` 1 was deferred. In 1 of 4,000 seeds its reply was lost, and the client waited, as an old worker, for all of its successors to leave. Only a client that the log does not have waits now.
+In another seed, a predecessor had left one of its machines early, and met the peer only on the other. Its departure is now that from its last machine.

@@ -4,6 +4,28 @@
 #include <map>
 
 namespace hulmesh {
+namespace {
+
+// Over all machines of one client.
+struct WorkerPositions {
+  LogPosition first_attachment = UINT64_MAX;
+  LogPosition last_detachment = 0;  // UINT64_MAX while it is attached.
+  LogPosition last_change = 0;
+};
+
+std::map<ClientId, WorkerPositions> CollectPositions(const std::vector<WorkerRecord>& workers) {
+  std::map<ClientId, WorkerPositions> positions;
+  for (const WorkerRecord& worker : workers) {
+    WorkerPositions& entry = positions[worker.client.id];
+    entry = {
+        std::min(entry.first_attachment, worker.attach_position),
+        worker.is_attached ? UINT64_MAX : std::max(entry.last_detachment, worker.detach_position),
+        std::max(entry.last_change, worker.change_position)};
+  }
+  return positions;
+}
+
+}  // namespace
 
 const WorkerRecord& WorkerTable::GetWorker(MachineId machine) const {
   static const WorkerRecord kNoWorker;
@@ -29,27 +51,17 @@ MachineSet WorkerTable::GetAssignedMachines() const {
 MachineSet WorkerTable::FindConflictingWorkers(const ClientDescription& client,
                                                const MachineSet& machines) const {
   if (!client.serves_experts || !client.model_id.empty()) return {};
-  struct Positions {
-    LogPosition first_attachment = UINT64_MAX;
-    LogPosition last_change = 0;
-  };
-  std::map<ClientId, Positions> positions;
-  const auto add_change = [&](ClientId id, LogPosition position) {
-    positions[id].last_change = std::max(positions[id].last_change, position);
-  };
-  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
-    const WorkerRecord& worker = workers_[machine];
-    LogPosition& first_attachment = positions[worker.client.id].first_attachment;
-    first_attachment = std::min(first_attachment, worker.attach_position);
-    add_change(worker.client.id, worker.change_position);
-    if (machines.Contains(machine) && worker.client.id != client.id)
-      add_change(client.id, worker.is_attached ? UINT64_MAX : worker.detach_position);
+  std::map<ClientId, WorkerPositions> positions = CollectPositions(workers_);
+  WorkerPositions own = positions[client.id];
+  for (const MachineId machine : machines.ToVector()) {
+    const ClientId predecessor = GetWorker(machine).client.id;
+    if (predecessor != client.id)
+      own.last_change = std::max(own.last_change, positions[predecessor].last_detachment);
   }
-  const Positions own = positions[client.id];
   MachineSet conflicts;
   for (const MachineId machine : (GetAttachedMachines() - machines).ToVector()) {
     const ClientDescription& peer = workers_[machine].client;
-    const Positions& other = positions.at(peer.id);
+    const WorkerPositions& other = positions.at(peer.id);
     if (peer.id != client.id && peer.model_id.empty() &&
         (other.first_attachment < own.last_change || own.first_attachment < other.last_change))
       conflicts.Insert(machine);
@@ -59,6 +71,9 @@ MachineSet WorkerTable::FindConflictingWorkers(const ClientDescription& client,
 
 void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet& machines,
                                LogPosition position) {
+  // Without an id, the predecessor's peers on any of its machines count.
+  std::map<ClientId, WorkerPositions> positions;
+  if (client.model_id.empty()) positions = CollectPositions(workers_);
   for (const MachineId machine : machines.ToVector()) {
     if (machine >= workers_.size()) workers_.resize(machine + 1);
     WorkerRecord& worker = workers_[machine];
@@ -66,7 +81,9 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
       const bool has_same_model =
           !client.model_id.empty() && client.model_id == worker.client.model_id;
       if (worker.client.id != 0 && !has_same_model) {
-        worker.change_position = worker.is_attached ? position : worker.detach_position;
+        const LogPosition departure =
+            std::max(worker.detach_position, positions[worker.client.id].last_detachment);
+        worker.change_position = worker.is_attached ? position : std::min(departure, position);
       }
       worker.client = client;
       worker.attach_position = position;

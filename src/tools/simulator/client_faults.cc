@@ -113,8 +113,7 @@ void ClientFaults::UpdateModel(std::size_t slot, Duration duration) {
     const Duration delay = scheduler_.DrawDuration(max_delay);
     ScheduleFault(delay,
                   [client] { client->SetModel(std::string(kOtherModelId), kNoiseVariantCount); });
-    scheduler_.ScheduleAfter(delay + duration,
-                             [client] { client->SetModel(std::string(kModelId), 0); });
+    ScheduleFault(delay + duration, [client] { client->SetModel(std::string(kModelId), 0); });
   }
 }
 

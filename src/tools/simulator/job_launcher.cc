@@ -105,7 +105,7 @@ void JobLauncher::EndFaults() {
   for (Process& process : processes_) {
     SimulatedClient& client = *process.client;
     if (&process != slot_processes_[process.slot] || client.IsLeaving() ||
-        client.GetOptions().client.model_id == kOtherModelId) {
+        client.IsChangingModel() || client.GetOptions().client.model_id == kOtherModelId) {
       client.Kill();
     }
     client.SetPaused(false);

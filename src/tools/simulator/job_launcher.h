@@ -38,8 +38,8 @@ class JobLauncher {
   Process& StartCompetitor(std::size_t slot);
   // Starts a process in each slot that has no live one, after a random delay.
   void StartMissingProcesses();
-  // Ends the callers' mistakes, and the processes that are not those of their slots or have the
-  // other model. Resumes the others.
+  // Ends the callers' mistakes, and the processes that are not those of their slots, have the
+  // other model or are changing theirs. Resumes the others.
   void EndFaults();
   // Makes the callers begin their next pass soon. Most times would otherwise find them idle.
   void WakeCallers();

@@ -77,7 +77,9 @@ void SimulatedClient::DiscardCall(SimulatedCall& call) {
 }
 
 void SimulatedClient::SetModel(std::string model_id, ModelVariant variant) {
+  has_requested_model_ = true;
   AddInput([this, model = std::pair(std::move(model_id), variant)] {
+    has_requested_model_ = false;
     if (!std::exchange(next_model_, model)) session_.BeginModelChange();
   });
 }

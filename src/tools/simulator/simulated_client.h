@@ -46,6 +46,7 @@ class SimulatedClient final : private SessionHost {
 
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool HasBrokenConnection() const { return has_broken_connection_; }
+  [[nodiscard]] bool IsChangingModel() const { return has_requested_model_ || next_model_; }
   [[nodiscard]] bool HasChangedModel() const { return model_change_time_ != Time::min(); }
   [[nodiscard]] bool IsLeaving() const { return is_leaving_; }
   [[nodiscard]] bool IsAlive() const { return end_time_ == kNever; }
@@ -110,6 +111,7 @@ class SimulatedClient final : private SessionHost {
   SessionOptions options_;
   ExpertOptions expert_options_;
   std::optional<std::pair<std::string, ModelVariant>> next_model_;
+  bool has_requested_model_ = false;  // The process has not run since.
   Time model_change_time_ = Time::min();
   std::vector<Connection> connections_;
   std::deque<SimulatedExperts> experts_;
