@@ -23,11 +23,12 @@ A first process that connects after a step has timed out looks the same, but the
 |---|---|
 | Every process that is behind takes the others' count after one error | After two missed updates, its second one pairs with their third |
 | Every process takes the others' count in its first update | That is the case above |
-| An `index` argument | The default would stay wrong |
+| Only an `index` argument | The default would stay wrong |
 
 ## Cost
 
-One more read of the status in `parallelize`. If one process has called `update_experts()` alone, the others' next call raises.
+One more read of the status in `parallelize`. A process that has omitted a call looks like a late one, so it stays behind. With a barrier between the updates, all later ones failed.
+`update_experts(index)` therefore sets the count.
 
 ## Test
 

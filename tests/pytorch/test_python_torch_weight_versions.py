@@ -172,11 +172,9 @@ def test_restore_names_its_upgrade_step_if_a_process_without_experts_omits_the_u
             with pytest.raises(hulmesh.IterationFailed, match=r"must enter update_experts\(\)"):
                 model.load_state_dict(model.state_dict())
         barrier()
-        if rank == 1:
-            with pytest.raises(hulmesh.IterationFailed, match="another rank has begun"):
-                scale_experts(model, 1)  # The update that it has missed.
-        with model.expert_parallelism.update_experts():
-            model.load_state_dict(model.state_dict())
+        for index in (5, None):
+            with model.expert_parallelism.update_experts(index):
+                model.load_state_dict(model.state_dict())
 
     with start_model_cluster(row=make_row(range(8), [])) as cluster:
         run_model_ranks(cluster, check_rank, timeout=10)
@@ -344,6 +342,16 @@ def test_version_directory_has_the_current_version_and_the_files_from_before_the
         ]:
             with pytest.raises(hulmesh.InvalidArgument, match=message):
                 parallelize_rank(create_model(seed=seed), cluster, 0, **options)
+
+
+def test_no_conversion_makes_a_stored_version_unreadable(tmp_path):  # CN143
+    def check_rank(rank, model, barrier):
+        with pytest.raises(hulmesh.InvalidArgument, match=r"pass dtype=torch\.float32"):
+            model.float()
+        assert {each.dtype for each in model.bfloat16().parameters()} == {torch.bfloat16}
+
+    with start_model_cluster(1) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(1), version_directory=tmp_path)
 
 
 def test_restarted_process_needs_the_version_of_the_others(scaled_logits, tmp_path):

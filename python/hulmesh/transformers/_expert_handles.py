@@ -61,7 +61,8 @@ class ExpertStore:
 def _reject_write(key: ExpertKey, name: str) -> NoReturn:
     raise InvalidArgument(
         f"{name} of {format_key(key)} is being served; write it within "
-        "`with model.expert_parallelism.update_experts()` in all processes"
+        "`with model.expert_parallelism.update_experts()` in all processes, or after "
+        "begin_training()"
     )
 
 

@@ -12,8 +12,10 @@ from typing import Any, Self
 
 import torch
 
+from hulmesh._arguments import convert_integer
 from hulmesh._arrays import reject_tangent
 from hulmesh._gradients import record_missing_gradient
+from hulmesh._iterations import INDEX_LIMIT
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client, is_failure
 from hulmesh.errors import Error, InvalidArgument
@@ -107,15 +109,18 @@ class ExpertParallelism:
             raise InvalidArgument("experts in training have no version; save the state_dict()")
         return self._experts.weights.version.name
 
-    def update_experts(self) -> contextlib.AbstractContextManager[None]:
+    def update_experts(self, index: int | None = None) -> contextlib.AbstractContextManager[None]:
         """Collective. Returns a context manager within which the experts can be written.
 
         Its end publishes the writes of all processes as one version. If a block raises or replicas
         differ, all processes raise and keep the old version. In training, it has no effect.
+        Only calls with the same `index` pair. The default is one more than in the previous call.
         """
+        if index is not None:
+            index = convert_integer(index, "index", 0, INDEX_LIMIT // 2)
         if self._experts.store.is_private or isinstance(self._state, TrainingState):
             return contextlib.nullcontext()
-        return self._state.update_experts()
+        return self._state.update_experts(index)
 
     def begin_training(self, requires_grad: bool | None = None) -> None:
         """Collective and irreversible. Fixes the placement, and makes the handles parameters.

@@ -177,7 +177,14 @@ class LocalExperts:
     def _convert_template(self, layer: int, convert_tensor: Callable[[Any], Any]) -> torch.Tensor:
         source = self._templates[layer]
         target = convert_tensor(torch.empty_like(source))
-        if not self.store.is_private and not _can_represent(target.dtype, source.dtype):
+        if self.store.is_private or target.dtype == source.dtype:
+            return target
+        if self.weights.has_directory:
+            raise InvalidArgument(
+                f"after a conversion from {source.dtype}, parallelize could not restore the "
+                f"versions in version_directory; pass dtype={target.dtype} to parallelize"
+            )
+        if not _can_represent(target.dtype, source.dtype):
             raise InvalidArgument(
                 f"a conversion from {source.dtype} would round experts that are being served; pass "
                 f"dtype={target.dtype} to parallelize"

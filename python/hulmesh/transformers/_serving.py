@@ -20,10 +20,14 @@ from hulmesh.transformers._versions import Version
 from hulmesh.transformers._weights import ExpertKey, ExpertWeights
 
 _UPDATE_HINT = (
-    "the experts are unchanged. All processes must enter update_experts(), as load_state_dict() "
-    "does if it is given experts"
+    "this process keeps its version. All processes must enter update_experts(), as "
+    "load_state_dict() does if it is given experts. After one has omitted a call, pass the same "
+    "index to the next call in all"
 )
-VERSION_HINT = "all processes must make this call, and a restarted one needs the others' version="
+VERSION_HINT = (
+    "all processes must make this call with the same get_version(); restart one that differs with "
+    "the others' version="
+)
 
 
 class ServingState:
@@ -38,8 +42,8 @@ class ServingState:
         self.group = group
         self._experts = experts
         self._candidate = experts.weights.version  # Of the latest update.
-        self._update_count = 0  # Includes the failed ones.
-        self._needs_update_count = is_restarted
+        self._update_index = -1  # Of the latest update, also if it has failed.
+        self._needs_update_index = is_restarted
         self._update_thread: threading.Thread | None = None
         self._has_group_steps = False  # Since the end of the previous pass.
         self._awaits_group_step = False  # The others are within the layers of a lockstep pass.
@@ -73,16 +77,18 @@ class ServingState:
             self.group.reject_step(f"a pass of rank {self.group.ranks[0]} has raised {error!r}")
 
     @contextlib.contextmanager
-    def update_experts(self) -> Iterator[None]:
+    def update_experts(self, index: int | None) -> Iterator[None]:
         if self._update_thread is threading.current_thread():
             yield
             return
+        self._update_index = self._update_index + 1 if index is None else index
+        self._needs_update_index &= index is None
         weights = self._experts.weights
         with self._experts.hold_experts():
             old_version, self._candidate = weights.version, weights.version
             try:
                 with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
-                    index = self._enter_update(scope)
+                    barrier_index = self._enter_update(scope) + 1
                     with append_hint(VERSION_HINT):
                         step = compare_values(self.group, "update", old_version.name)
                     with self._stage_writes():
@@ -98,24 +104,26 @@ class ServingState:
             if self._candidate.name != old_version.name:
                 self._commit_version(self._candidate, changed)
         # No step may reach a worker of the old version. If this fails, such a step raises.
-        with contextlib.suppress(Error), self.group.run_iteration(index + 1, allow_lost_ranks=True):
+        with (
+            contextlib.suppress(Error),
+            self.group.run_iteration(barrier_index, allow_lost_ranks=True),
+        ):
             pass
         weights.delete_version(old_version)
 
     def _enter_update(self, scope: contextlib.ExitStack) -> int:
-        """Pairs this update only with the one of the same number in the other processes, so a late
-        process fails those that it has missed. Returns the index of its iteration. The next index
-        is that of its final barrier."""
+        """Pairs this update only with the others' of the same index, so a late process fails those
+        that it has missed. Returns its iteration's index. The next one is for its final barrier."""
         while True:
-            index, self._update_count = 2 * self._update_count, self._update_count + 1
+            index = 2 * self._update_index
             try:
                 scope.enter_context(self.group.run_iteration(index, allow_lost_ranks=True))
             except IterationFailed as error:
-                if not self._needs_update_count or error.next_index == index:
+                if not self._needs_update_index or error.next_index == index:
                     raise
-                self._update_count = (error.next_index + 1) // 2
+                self._update_index = (error.next_index + 1) // 2
             else:
-                self._needs_update_count = False
+                self._needs_update_index = False
                 return index
 
     @contextlib.contextmanager

@@ -201,6 +201,7 @@ class VersionedWeights:
         self.source: WeightSource | None = source
         self.version = version
         self._source_digests = source_digests
+        self.has_directory = directory is not None
         self._directory = directory
         self._initial_file_names = directory.list_file_names() if directory else set()
 
