@@ -291,6 +291,9 @@ def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt(run_hulm
 def test_old_unclaimed_result_is_repaired_from_a_sole_holder_that_is_no_member():
     with start_small_cluster("9x1x1", allow_faults=True) as cluster:
         step = commit_old_unclaimed_result(cluster)
+        # Its receipt may not be synced, so the crash of all its holders could make it unclaimed.
+        with cluster.connect([0]) as client:
+            client.release(step - 1)
         paths = [cluster.state_dir / f"machines/{machine}/pid" for machine in (6, 7, 8)]
         for pid in [int(path.read_text().split()[0]) for path in paths]:
             os.kill(pid, signal.SIGKILL)
