@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hulmesh VERSION 0.4.0 LANGUAGES CXX)
+project(hulmesh VERSION 0.5.0 LANGUAGES CXX)
 
 option(HULMESH_BUILD_TESTS "Build the tests and the microbenchmarks" ON)
 option(HULMESH_BUILD_PYTHON "Build the Python package" ON)

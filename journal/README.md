@@ -4,11 +4,13 @@ One entry for each design decision: the problem, the options with their numbers,
 its time, and the [manual](../README.md#documentation) describes today's.
 
 [bugs/](bugs) has one file for each bug: its finder, symptom, cause, fix, cost and test. The prefixes are ST (storage), PL (placement),
-OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 and K7 are limits of the design.
+OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 and K7 concern the identity of models.
 
 ## Jobs, commit and membership
 
 - [Jobs, and how calls pair](jobs-and-pairing.md)
+- [Iterations](iterations.md)
+- [Changing and replacing a model](model-identity.md)
 - [One decision log, with group commit](decision-log.md)
 - [Worker failover, and the shape of the exchange](worker-failover.md)
 - [The operator's history, and draining](history-and-draining.md)
@@ -35,6 +37,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Data plane
 
+- [A boundary between the data plane and the control plane](data-plane-boundary.md)
+- [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
 - [A node's memory](node-memory.md)
 - [The instructions of a merge](sum-kernels.md)
@@ -56,6 +60,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 - [One synced log a machine](result-log.md)
 - [The disk's bandwidth in large steps](disk-bandwidth.md)
+- [Reading from non-members instead of a copy in each part](reads-from-non-members.md)
 - [Slow disks](slow-disks.md)
 - [Syncs of small steps on one host](small-syncs.md)
 - [Result storage](result-storage.md)
@@ -70,6 +75,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Tensors on a GPU](gpu-tensors.md)
 - [Gradients](gradients.md)
 - [Whole Transformers models](whole-models.md)
+- [Experts that move, change and train](moving-experts.md)
 
 ## Hosts and operation
 
@@ -80,6 +86,9 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [TCP under packet loss between hosts](packet-loss.md)
 - [Starting and stopping a cluster](launcher.md)
 - [Spares, moves and rotations while serving](planned-changes.md)
+- [Creating a cluster of several hosts](explicit-creation.md)
+- [Fencing a replaced host](host-fence.md)
+- [A corrupt etcd member, defragmentation, and the supported versions](etcd-corruption.md)
 - [Recovery from one etcd member](etcd-recovery.md)
 - [The status under many pollers](status-under-polling.md)
 - [Monitoring: one source, the root](monitoring.md)
@@ -95,7 +104,6 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
-- [The invariants of writes to moving experts, and their test](moving-experts.md)
 - [A manual for a newcomer](manual.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
 - [Measuring version 0.3.0](measurements-0.3.0.md)
