@@ -13,6 +13,7 @@
 #include "io/files.h"
 #include "operations/cluster/etcd_changes.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/etcd_program.h"
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
@@ -81,6 +82,13 @@ class CredentialRotator {
   }
 
   std::vector<std::string> Rotate() {
+    // A member that this process restarts gets its $PATH.
+    for (const int member : deployment_.GetLocalEtcdMembers()) {
+      if (FindProcess(state_directory_.GetEtcdPidPath(member)) &&
+          !IsEtcdMemberSupervised(state_directory_, member)) {
+        std::ignore = FindEtcdProgram();
+      }
+    }
     // On a full disk, the rotation's files would take the last space of the running members.
     UpdateEtcdReserves(state_directory_);
     DeleteScratchDirectory();

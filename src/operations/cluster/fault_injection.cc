@@ -8,6 +8,7 @@
 #include "net/link/link_fault.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/etcd_program.h"
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
@@ -62,6 +63,7 @@ void InjectProcessFault(const StateDirectory& state_directory, const Fault& faul
                    "cannot inject {}: the process is not running", FormatFault(fault));
     return;
   }
+  if (fault.kind == FaultKind::kRestart && fault.etcd_member) std::ignore = FindEtcdProgram();
   KillProcesses(std::array{pid_path});
   if (fault.kind == FaultKind::kRestart) RestartProcess(state_directory, fault, executable);
 }
