@@ -14,7 +14,16 @@ after a restart, the key is absent or has its previous value (OP28). A node then
 | Ask all three. If the first two differ, compare at the higher of their revisions | Chosen (`commit/read_quorum.h`). One of the two is intact, so that revision has every earlier write |
 
 The rule is in `EtcdClient`, so no caller can forget it. A read takes three entries of the Raft log in place of one, and ends with the second answer, so a paused member does not delay it.
-Reads occur when a root takes over, and for old outcomes and the history. The status's probe now reads no key, and stays one request. The added time of a takeover was not measured.
+Reads occur when a root takes over, and for old outcomes and the history. The status's probe now reads no key, and stays one request.
+On 12 machines of three loopback hosts under other load, the step after a kill of the root took, in six kills each:
+
+| etcd follower | 0.4.0 | Two answers |
+|---|---|---|
+| Healthy | 85 to 151 ms | 90 to 337 ms |
+| Paused | 67 to 113 ms | 53 to 99 ms |
+| Killed | 53 to 116 ms | 59 to 274 ms |
+
+If the first candidate's host reaches only one member, another host takes over after 3.3 to 3.5 s.
 
 One answer suffices in two cases: the member's list has no other, as after `recover`; or a second member has returned a wrong checksum and the third has failed.
 If two members differ and the third is down, reads wait. A host that reaches only one member of three cannot read either, and so cannot become the root.
@@ -58,6 +67,7 @@ last, the member serves from a deleted file, and its disk has the state before t
 The quota compares the file's size, so only a defragmentation ends its alarm. It protected nothing that Hulmesh needs: the root limits the rate of outcomes, compaction runs each minute,
 the database reuses free pages, and `DiskBudget` keeps space for its growth. With 8 GiB of live keys it stopped the cluster for good (ST7). The cost is that a file keeps its largest size, as it already did below 8 GiB.
 The manual's offline command shrank one from 229 MiB to under 1 MiB. A starting member clears the alarm that an earlier release has left. A database above 8 GiB was not tried.
+In 14 minutes and 214,000 steps, each database reached 36 MiB after 8 minutes and stayed there; a member's directory had 300 MiB.
 
 ## Versions
 
