@@ -26,7 +26,7 @@ restarts and closed relays, and both concern a whole relay. Its identity is the 
 
 ## Consequences
 
-- Relays of several epochs can exist side by side, since their tags differ. Today a shard still accepts only the current epoch.
-  To keep tokens in flight across a fault, it accepts each epoch from that of its own admission on.
+- Relays of several epochs can exist side by side, since their tags differ. A shard accepts the one-call tokens of each epoch
+  from that of its own admission on; see [local repair](local-repair.md).
 - An entry whose answer is lost must stay until its relay closes. It takes 64 bytes and its held sums.
 - The transport no longer drops step records by the frame's epoch. The planted bug `accept_stale_epoch` now maps an old tag to the current relay.

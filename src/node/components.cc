@@ -87,6 +87,7 @@ void ControlAdapter::HandleEpochBegin() {
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
+  node_.exchange.SetLinks({state.link_losses});
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
 }
@@ -95,6 +96,7 @@ void ControlAdapter::HandleViewChanged() {
   const ClusterState& state = node_.state;
   node_.router->SetView(state.view);
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
+  node_.exchange.SetLinks({state.link_losses});
 }
 
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {

@@ -34,6 +34,13 @@ enum class ControlMessageType : std::uint8_t {
   kDemand,   // The node passes it to the collector of statistics.
 };
 
+// A token that was sent over `link` in `epoch` or earlier may never be answered.
+struct LinkLoss {
+  LinkId link = 0;
+  Epoch epoch = 0;
+  bool operator==(const LinkLoss&) const = default;
+};
+
 // What one machine knows about its own links. Flooded to all machines.
 struct LinkState {
   MachineId machine = 0;
@@ -51,11 +58,14 @@ struct LinkState {
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
   ComputeLoad compute_load;
+  // Empty, or for each port the latest epoch whose tokens may have lost a record on its link.
+  std::vector<Epoch> loss_epochs;
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 sessions, capacities, forwarding_capacity, compute_load, host, fenced_hosts)
+                 sessions, capacities, forwarding_capacity, compute_load, loss_epochs, host,
+                 fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

@@ -8,6 +8,7 @@ using shard_event::ShardStatus;
 
 Exchange::Exchange(ExchangeContext context) : context_(std::move(context)) {
   snapshot_.hosts = std::make_shared<HostSnapshot>();
+  snapshot_.links = std::make_shared<LinkSnapshot>();
   HandleRegistryChanged();
 }
 
@@ -41,6 +42,12 @@ void Exchange::BeginEpoch(const MachineSet& sources) {
 void Exchange::SetHosts(HostSnapshot hosts) {
   balancer_.SetLoads(hosts.compute_loads);
   snapshot_.hosts = std::make_shared<HostSnapshot>(std::move(hosts));
+  PublishSnapshot();
+}
+
+void Exchange::SetLinks(LinkSnapshot links) {
+  if (links == *snapshot_.links) return;
+  snapshot_.links = std::make_shared<LinkSnapshot>(std::move(links));
   PublishSnapshot();
 }
 

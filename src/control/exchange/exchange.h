@@ -21,12 +21,12 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
 
-  // Voids all trees and partial sums. Finished tokens stand, and expert calls continue. Precedes
-  // Transport::BeginEpoch.
+  // Voids the seals, and the trees of two-call steps. Precedes Transport::BeginEpoch.
   void EndEpoch();
   // Follows EndEpoch before any token. Stops the expert work for all machines but `sources`.
   void BeginEpoch(const MachineSet& sources);
   void SetHosts(HostSnapshot hosts);
+  void SetLinks(LinkSnapshot links);
   // Return this machine's load as measured, and as it should be published.
   [[nodiscard]] ComputeLoad GetComputeLoad() const;
   [[nodiscard]] ComputeLoad SelectPublishedComputeLoad();

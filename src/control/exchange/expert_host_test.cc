@@ -18,7 +18,7 @@ class ExpertHostTest : public testing::Test, public ExchangeCluster {
     EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
   }
   void RunNextEpoch() {
-    BeginEpoch();
+    BeginEpoch(/*readmitted=*/0);
     RunUntilIdle();
   }
   void ExpectCancelledRequest(MachineId host) {

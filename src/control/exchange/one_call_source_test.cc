@@ -179,11 +179,113 @@ TEST_F(OneCallSourceTest, AddsNoLateAnswerToTheTokenThatHasItsHandleInALaterEpoc
   };
   deliver_frame();
   runs_automatically = true;
-  BeginEpoch();
+  BeginEpoch(/*readmitted=*/0);
   RunUntilIdle();
   deliver_frame();
   AnswerRequests({1});
   EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, Result{0, 1}), Pair(1, Result{0, 5})));
+}
+
+// Machine 0 sends token 0 to machine 1, and token 1 through machines 1 and 2 to machine 3.
+class AttemptTest : public OneCallSourceTest {
+ public:
+  AttemptTest() {
+    StartWorkers({1, 3, 4});
+    StartCall(0, MakeSubmit({0, -1, 1, -1}));
+  }
+  // The records of the link stay intact, as those of a detoured link may.
+  void ReportLoss(Epoch epoch) {
+    GetExchange(0).SetLinks({{{MakeLinkId(2, 0), epoch}}});
+    RunUntilIdle();
+  }
+  // Leaves token 1 with an attempt on machine 3 and a later one on machine 4.
+  void StartSecondAttempt() {
+    GetExchange(0).SetHosts({.avoided_hosts = MakeRanges(3).ToSet()});
+    ReportLoss(registry.epoch);
+    BeginEpoch();
+    RunUntilIdle();
+    ASSERT_THAT(machines[4].requests, SizeIs(1));
+  }
+  void ExpectWinner(MachineId host) {
+    AnswerRequests({1});
+    EXPECT_THAT(machines[0].results[0],
+                ElementsAre(Pair(0, Result{0, 1}), Pair(1, Result{0, static_cast<float>(host)})));
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
+  }
+  [[nodiscard]] std::uint64_t CountSentTokens() const {
+    const Transport& transport = *networks[0].machines[0].transport;
+    return transport.GetByteCounts(0).dispatch_record_count +
+           transport.GetByteCounts(1).dispatch_record_count;
+  }
+};
+
+TEST_F(AttemptTest, EpochWithoutLossResendsNothing) {
+  BeginEpoch();
+  RunUntilIdle();
+  AnswerRequests({3});
+  ExpectWinner(3);
+  EXPECT_EQ(CountSentTokens(), 2);
+}
+
+TEST_F(AttemptTest, ResendsOnlyTheTokenThatCrossedALossAndOnlyInTheNextEpoch) {
+  ReportLoss(registry.epoch);
+  EXPECT_EQ(CountSentTokens(), 2);
+  for (int count = 0; count < 2; ++count) {
+    BeginEpoch();
+    RunUntilIdle();
+    EXPECT_EQ(CountSentTokens(), 3);
+  }
+}
+
+TEST_F(AttemptTest, ResendsForALossThatIsReportedAfterTheEpochAndRunsTheExpertOnce) {
+  BeginEpoch();
+  RunUntilIdle();
+  ReportLoss(registry.epoch - 1);
+  EXPECT_EQ(CountSentTokens(), 3);
+  ASSERT_THAT(machines[3].requests, SizeIs(1));
+  AnswerRequests({3});
+  ExpectWinner(3);
+}
+
+TEST_F(AttemptTest, EarlierAttemptWinsIfItCompletesFirst) {
+  StartSecondAttempt();
+  AnswerRequests({3, 4});
+  ExpectWinner(3);
+}
+
+TEST_F(AttemptTest, LaterAttemptWinsIfItCompletesFirst) {
+  StartSecondAttempt();
+  AnswerRequests({4, 3});
+  ExpectWinner(4);
+}
+
+TEST_F(AttemptTest, FailureOfReplacedAttemptCausesNoRetry) {
+  StartSecondAttempt();
+  SendReply(3, machines[3].requests.at(0), /*failed_slots=*/1);
+  EXPECT_EQ(CountSentTokens(), 3);
+  AnswerRequests({4});
+  ExpectWinner(4);
+}
+
+TEST_F(AttemptTest, UnansweredLoserBlocksNeitherAnEpochNorAPlacement) {
+  StartSecondAttempt();
+  PrepareReplica();
+  ApplyEntry(PlacementSwitched{});
+  AnswerRequests({4});
+  ExpectWinner(4);
+  EXPECT_GT(machines[0].GetOpenTokenCount(), 0);
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
+  for (const TestMachine& machine : machines) EXPECT_FALSE(machine.exchange->HasStepInFlight());
+}
+
+TEST_F(AttemptTest, FreesTheEntriesOfACallWhoseRanksAreAllLost) {
+  BeginEpoch();
+  ApplyEntry(RanksLost{kJob, MachineRanges(MachineSet::MakeFull(kMachineCount))});
+  GetExchange(0).DropSource(kCall);
+  RunUntilIdle();
+  for (const TestMachine& machine : machines) EXPECT_EQ(machine.GetOpenTokenCount(), 0);
+  AnswerRequests({1, 3});
+  EXPECT_THAT(machines[0].results, IsEmpty());
 }
 
 TEST_F(OneCallSourceTest, HasAtMostHalfOfTheBatchOfALongStepInFlight) {

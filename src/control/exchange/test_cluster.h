@@ -176,13 +176,16 @@ class ExchangeCluster {
     for (TestMachine& machine : machines) machine.exchange->HandleRegistryChanged();
   }
 
-  void BeginEpoch() {
+  // The machine `readmitted` drops all tokens of the earlier epochs.
+  void BeginEpoch(MachineId readmitted = kNoMachine) {
     EpochRecord& record = networks[0].epoch;
     ++record.epoch;
     for (MachineId machine = 0; machine < kMachineCount; ++machine) {
       GetExchange(machine).EndEpoch();
-      for (TestNetwork& network : networks)
+      for (TestNetwork& network : networks) {
+        if (machine == readmitted) network.machines[machine].transport->BeginEpoch(record, false);
         network.machines[machine].transport->BeginEpoch(record, true);
+      }
       for (TestMachine::Shard& shard : machines[machine].shards) {
         shard.router->BeginEpoch(MakeHealthyView(config.topology), {});
         shard.router->SetPlacement(registry.placements.GetCurrent().placement);

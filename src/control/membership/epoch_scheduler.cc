@@ -14,8 +14,8 @@ constexpr Duration kIncompleteStableTime = 700ms;  // While further links are ex
 // void at once. So would one with a suspected link, on which no step can finish meanwhile. See
 // journal/decision-log.md.
 constexpr Duration kMaxConfirmationTime = 1s;
-// An epoch makes sources send their unfinished tokens again, so one that only adds machines or
-// links waits for the end of a step, but at most this long after the first difference.
+// An epoch makes two-call sources send their unfinished tokens again, so one that only adds
+// machines or links waits for the end of a step, but at most this long after the first difference.
 constexpr Duration kMaxJoinDelay = 2s;
 // A link that slows down and recovers needs two rate epochs. From the next one on, the minimum
 // duration of an epoch with a slow step doubles, from 8 s up to 64 s.

@@ -1,5 +1,6 @@
 #include "control/membership/link_state_database.h"
 
+#include <map>
 #include <utility>
 
 namespace hulmesh {
@@ -65,7 +66,8 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   const auto is_valid_capacity = [](float value) { return value >= 1e-4F && value <= 1; };
   const bool has_valid_capacities = std::ranges::all_of(state.capacities, is_valid_capacity) &&
                                     is_valid_capacity(state.forwarding_capacity);
-  Require<CorruptData>(state.machine < states_.size() && has_valid_capacities,
+  Require<CorruptData>(state.machine < states_.size() && has_valid_capacities &&
+                           (state.loss_epochs.empty() || state.loss_epochs.size() == kPortCount),
                        "link state of machine={} is malformed", state.machine);
   LinkState& current = states_[state.machine];
   if (state.host.IsReplacedBy(host_addresses_[state.machine]) ||
@@ -101,6 +103,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.has_available_worker = state.has_available_worker;
   previous.has_busy_worker = state.has_busy_worker;
   previous.compute_load = state.compute_load;
+  previous.loss_epochs = state.loss_epochs;
   if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -148,6 +151,22 @@ std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& m
   for (const MachineId machine : machines.ToVector())
     loads[machine] = states_[machine].compute_load;
   return loads;
+}
+
+std::vector<LinkLoss> LinkStateDatabase::ListLosses() const {
+  std::map<LinkId, Epoch> epochs;
+  for (const LinkState& state : states_) {
+    for (std::size_t port = 0; port < state.loss_epochs.size(); ++port) {
+      const LinkId link = MakeLinkId(state.machine, port);
+      if (state.loss_epochs[port] == 0 || !topology_.HasLink(link)) continue;
+      for (const LinkId direction : {link, topology_.GetReverseLink(link)})
+        epochs[direction] = std::max(epochs[direction], state.loss_epochs[port]);
+    }
+  }
+  std::vector<LinkLoss> losses;
+  losses.reserve(epochs.size());
+  for (const auto& [link, epoch] : epochs) losses.push_back({link, epoch});
+  return losses;
 }
 
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {

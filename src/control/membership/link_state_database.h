@@ -36,13 +36,16 @@ class LinkStateDatabase {
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
-  // Counts the changes of the states, without those that affect only the worker.
+  // Counts the changes of the states, without those that affect only tokens.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
+  // Returns the losses that either end of a link reports, for both directions and ascending by
+  // link.
+  [[nodiscard]] std::vector<LinkLoss> ListLosses() const;
   // Returns the session of `link` if both ends report it and neither is fenced, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
   // Returns whether the sender of `link` no longer hears the other end.

@@ -34,6 +34,7 @@ struct ClusterState {
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   std::vector<ComputeLoad> compute_loads;  // Advisory; per machine.
+  std::vector<LinkLoss> link_losses;
 
   // The latest epoch, and this machine's position in its spanning tree.
   ClusterId cluster_id = 0;

@@ -247,6 +247,7 @@ void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree)
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
   state_.busy_workers = state_.link_states.FindBusyWorkers(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
+  state_.link_losses = state_.link_states.ListLosses();
   state_.is_member = IsAdmitted(state_, record);
   state_.parent_port.reset();
   state_.child_ports.clear();
@@ -269,9 +270,11 @@ void ControlPlane::UpdateView() {
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
   MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);
   std::vector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
+  std::vector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && absent_workers == state_.absent_workers &&
-      busy_workers == state_.busy_workers && compute_loads == state_.compute_loads) {
+      busy_workers == state_.busy_workers && compute_loads == state_.compute_loads &&
+      link_losses == state_.link_losses) {
     return;
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
@@ -280,7 +283,11 @@ void ControlPlane::UpdateView() {
   state_.absent_workers = std::move(absent_workers);
   state_.busy_workers = std::move(busy_workers);
   state_.compute_loads = std::move(compute_loads);
-  if (!has_same_capacities) transport_.SetView(state_.view);
+  state_.link_losses = std::move(link_losses);
+  if (!has_same_capacities) {
+    transport_.SetView(state_.view);
+    flooder_.HandleViewChanged();
+  }
   host_.HandleViewChanged();
 }
 

@@ -32,12 +32,14 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
 }
 
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
+  losses_.RecordClosedLinks();
   LinkState local{.has_resigned = has_resigned,
                   .has_available_worker = facts.has_available_worker,
                   .has_busy_worker = facts.has_busy_worker,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),
-                  .compute_load = facts.published_compute_load};
+                  .compute_load = facts.published_compute_load,
+                  .loss_epochs = losses_.GetLossEpochs()};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetVerifiedSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);

@@ -6,6 +6,7 @@
 #include "control/membership/link_damper.h"
 #include "control/plane/cluster_state.h"
 #include "control/plane/control_host.h"
+#include "control/plane/loss_recorder.h"
 #include "dataplane/transport/link_monitor.h"
 #include "dataplane/transport/transport.h"
 
@@ -20,7 +21,8 @@ class LinkStateFlooder {
         transport_(transport),
         monitor_(monitor),
         now_(now),
-        damper_(state.config.topology, state.machine) {}
+        damper_(state.config.topology, state.machine),
+        losses_(state, monitor) {}
 
   void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
@@ -28,7 +30,9 @@ class LinkStateFlooder {
   void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
   void HandleEpochBegin() {
     damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
+    losses_.HandleEpochBegin();
   }
+  void HandleViewChanged() { losses_.RecordDetours(); }
   // Throws CorruptData.
   void HandleLinkStates(Port port, const LinkStates& message);
   // The neighbor behind `port` has announced `epoch`.
@@ -49,6 +53,7 @@ class LinkStateFlooder {
   LinkMonitor& monitor_;
   const Time& now_;
   LinkDamper damper_;
+  LossRecorder losses_;
   std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
   std::bitset<kPortCount> silent_ports_;
   Time flood_time_ = kNever;

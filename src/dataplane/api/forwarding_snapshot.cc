@@ -12,6 +12,11 @@ MachineSet JobSnapshot::GetCallRanks(CallIndex index) const {
   return call_ranks;
 }
 
+Epoch LinkSnapshot::GetLossEpoch(LinkId link) const {
+  const auto found = std::ranges::lower_bound(losses, link, {}, &LinkLoss::link);
+  return found != losses.end() && found->link == link ? found->epoch : 0;
+}
+
 const JobSnapshot* ForwardingSnapshot::FindJob(JobId id) const {
   const auto found = std::ranges::lower_bound(jobs, id, {}, &JobSnapshot::id);
   return found != jobs.end() && found->id == id ? &*found : nullptr;

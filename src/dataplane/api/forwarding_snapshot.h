@@ -6,6 +6,7 @@
 
 #include "base/machine_set.h"
 #include "protocol/cluster_status.h"
+#include "protocol/control_messages.h"
 #include "protocol/log_entries.h"
 #include "protocol/outcome.h"
 #include "topology/placement.h"
@@ -53,6 +54,15 @@ struct HostSnapshot {
   std::vector<ComputeLoad> compute_loads;
 };
 
+// What the link states say about the tokens in flight.
+struct LinkSnapshot {
+  std::vector<LinkLoss> losses;  // Ascending by link, and equal for both directions.
+
+  // Returns 0 if the link has lost nothing.
+  [[nodiscard]] Epoch GetLossEpoch(LinkId link) const;
+  bool operator==(const LinkSnapshot&) const = default;
+};
+
 // This machine's worker.
 struct WorkerSnapshot {
   bool is_recorded = false;          // The log has a worker attached.
@@ -85,6 +95,7 @@ struct ForwardingSnapshot {
   JobId next_job_id = 1;
   std::shared_ptr<const PlacementSnapshot> placement;
   std::shared_ptr<const HostSnapshot> hosts;
+  std::shared_ptr<const LinkSnapshot> links;
   WorkerSnapshot worker;
   std::uint64_t worker_version = 0;  // Increases with each change of `worker`.
 

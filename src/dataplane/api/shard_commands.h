@@ -26,8 +26,8 @@ struct InstallSnapshot {
   std::shared_ptr<const ForwardingSnapshot> snapshot;
 };
 
-// Voids all trees and partial sums. Finished tokens stand, and expert calls continue. It must be
-// applied before the shard's transport begins the next epoch.
+// Stops the sources, and voids the trees and partial sums of two-call steps. It must be applied
+// before the shard's transport begins the next epoch.
 struct EndEpoch {};
 
 // Stops the expert work for all machines but `sources`.
@@ -53,7 +53,8 @@ struct OpenSource {
   Time worker_deadline{};
 };
 
-// Sends the unfinished tokens of an open source. It comes once in each epoch.
+// Sends the tokens of an open source that are neither finished nor in flight. It comes once in each
+// epoch.
 struct BeginRound {
   CallId call;
   Epoch epoch = 0;

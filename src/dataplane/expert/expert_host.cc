@@ -92,8 +92,11 @@ SlotMask ExpertHost::AttachToRetainedRequests(const ExpertWork& work) {
   const StepTag tag = work.relay->GetTag().RemoveEpoch();
   SlotMask slots = 0;
   auto [entry, end] = retained_entries_.equal_range({tag.GetCall(), work.source, work.token_index});
+  std::vector<SlotAssignment> buffer;
+  // Several attempts of a token can each have left a request for the same slot.
   for (; entry != end; ++entry) {
-    if (entry->second.tag == tag) slots |= entry->second.request.AddAttempt(work);
+    if (entry->second.tag == tag)
+      slots |= entry->second.request.AddAttempt(SelectSlots(work, ~slots, buffer));
   }
   return slots;
 }
@@ -203,14 +206,15 @@ bool ExpertHost::HasOpenRequests(const Relay& relay) const {
 }
 
 void ExpertHost::EndEpoch() {
-  for (auto& [key, entry] : retained_entries_) entry.request.ClearAttempts();
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     Request& request = requests_[index];
     if (request.relay == nullptr) continue;
-    const StepTag tag = std::exchange(request.relay, nullptr)->GetTag().RemoveEpoch();
+    const StepTag tag = request.relay->GetTag().RemoveEpoch();
     request.retained_entry = retained_entries_.insert(
         {{tag.GetCall(), request.source, request.token_index},
          {tag, first_request_id_ + index, {request.slots, context_.config.GetResultRowBytes()}}});
+    request.retained_entry->second.request.AddFirstAttempt(*std::exchange(request.relay, nullptr),
+                                                           request.handle);
   }
 }
 

@@ -13,7 +13,7 @@ namespace hulmesh {
 // Runs this machine's experts for one-call steps: the built-in ones, or those of the worker. It
 // answers each slot exactly once, and with a term only if the worker holds the expert and is one
 // that the token's job has accepted. A request that is open at the end of an epoch is retained
-// until its step is decided, and answers its token in the later epochs.
+// until its step is decided, and also answers the later attempts of its token.
 class ExpertHost {
  public:
   explicit ExpertHost(ShardContext& context)

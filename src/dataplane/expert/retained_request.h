@@ -19,6 +19,10 @@ class RetainedRequest {
 
   // Returns the slots of `work` that this request has, and answers them now or at its reply.
   SlotMask AddAttempt(const ExpertWork& work);
+  // Answers the entry `handle` of `relay`, which waits for all slots, at the reply.
+  void AddFirstAttempt(Relay& relay, std::uint32_t handle) {
+    attempts_.push_back({&relay, handle, slots_});
+  }
   // Takes the fields of an ExpertReply. Does nothing if the request is answered.
   void SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing = false);
   // All relays are about to be destroyed.

@@ -56,13 +56,19 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
       stream_(transport.OpenStream(tag)),
       traffic_(traffic),
       listener_(listener),
-      total_open_token_count_(total_open_token_count) {
+      total_open_token_count_(&total_open_token_count) {
   stream_.owner = this;
 }
 
 Relay::~Relay() {
-  total_open_token_count_ -= open_token_count_ + transit_token_count_;
+  *total_open_token_count_ -= open_token_count_ + transit_token_count_;
   transport_.CloseStream(stream_);
+}
+
+void Relay::MoveOpenTokenCount(std::size_t& total_open_token_count) {
+  const std::size_t count = open_token_count_ + transit_token_count_;
+  *std::exchange(total_open_token_count_, &total_open_token_count) -= count;
+  total_open_token_count += count;
 }
 
 void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
@@ -126,7 +132,7 @@ bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
     header.handle = handle.PushPort(port).GetBits();
     SendDispatch(*child_port, header, route.subspan(kRouteNodeBytes), record.payload);
     ++transit_token_count_;
-    ++total_open_token_count_;
+    ++*total_open_token_count_;
     return true;
   }
   auto header = ReadHeader<CombineHeader>(record.head);
@@ -136,7 +142,7 @@ bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
     Require<CorruptData>(transit_token_count_ > 0, "answer with handle={:#x} has no open token",
                          handle.GetBits());
     --transit_token_count_;
-    --total_open_token_count_;
+    --*total_open_token_count_;
   }
   header.handle = handle.PopPort().GetBits();
   SendAnswer(handle.GetPort(), header, record.payload);
@@ -176,7 +182,7 @@ void Relay::SendDispatch(Port port, DispatchHeader header, ByteView route, const
 
 void Relay::CloseEntry(std::uint32_t handle) {
   --open_token_count_;
-  --total_open_token_count_;
+  --*total_open_token_count_;
   if (entries_[handle].undelivered_count == 0) entries_.Remove(handle);
 }
 
@@ -213,7 +219,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   entry.missing_slots = entry.slots;
   entry.undelivered_count = is_two_call ? child_count + 1 : 0;
   ++open_token_count_;
-  ++total_open_token_count_;
+  ++*total_open_token_count_;
 
   const Delivery delivery =
       local_slots.empty() ? Delivery{}

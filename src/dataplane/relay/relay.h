@@ -56,11 +56,11 @@ class RelayListener {
                                     const Delivery& delivery) = 0;
 };
 
-// One machine's part in the trees of one step in one epoch. It copies each token to its children,
-// and sends the exact sum of their results and its own to the parent. Rows are compressed where
-// they enter a link and decompressed where they are used. An entry's index is reused only after all
-// its answers have arrived, so no answer can reach another token. Methods that take records throw
-// CorruptData.
+// One machine's part in the trees of the tokens that one step has sent in one epoch. It copies each
+// token to its children, and sends the exact sum of their results and its own to the parent. Rows
+// are compressed where they enter a link and decompressed where they are used. An entry's index is
+// reused only after all its answers have arrived, so no answer can reach another token. Methods
+// that take records throw CorruptData.
 class Relay {
  public:
   // The references must outlive the relay. Its destruction drops its queued records.
@@ -77,6 +77,8 @@ class Relay {
   [[nodiscard]] StepStream& GetStream() const { return stream_; }
   [[nodiscard]] const StepTag& GetTag() const { return stream_.tag; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return open_token_count_; }
+  // From now on, `total_open_token_count` includes its open tokens instead of the previous total.
+  void MoveOpenTokenCount(std::size_t& total_open_token_count);
 
   // Sends one of this machine's tokens down `route`, which must have at least one slot.
   void StartToken(std::uint32_t source_handle, std::uint32_t token_index, std::uint8_t progress,
@@ -136,7 +138,7 @@ class Relay {
       unavailable_slots_;                // By handle.
   std::size_t open_token_count_ = 0;     // With an entry.
   std::size_t transit_token_count_ = 0;  // Without one.
-  std::size_t& total_open_token_count_;
+  std::size_t* total_open_token_count_;
 };
 
 }  // namespace hulmesh

@@ -25,7 +25,9 @@ struct ShardContext {
 
   std::shared_ptr<const ForwardingSnapshot> snapshot;
   ReplicaBalancer balancer{machine};
-  std::size_t open_token_count = 0;  // Of all relays.
+  std::size_t open_token_count = 0;  // Of the relays of the current epoch.
+  // Of the other relays. Some of these tokens are never answered.
+  std::size_t earlier_open_token_count = 0;
   // For the control plane.
   std::vector<ShardEvent> events;
   std::vector<CallId> changed_calls;  // Whose SourceProgress is due; may have duplicates.

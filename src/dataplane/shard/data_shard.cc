@@ -19,8 +19,11 @@ void DataShard::Apply(shard_command::InstallSnapshot command) {
   if (previous == nullptr || previous->hosts != snapshot.hosts)
     context_.balancer.SetLoads(snapshot.hosts->compute_loads);
   CloseDecidedSteps();
+  if (snapshot.is_serving && context_.earlier_open_token_count > 0) CloseAbandonedRelays();
   expert_host_.HandleSnapshotChanged(previous == nullptr ? snapshot.worker : previous->worker);
   for (const auto& [number, step] : two_call_steps_.steps) step->HandleSnapshotChanged();
+  if (previous == nullptr || previous->links == snapshot.links) return;
+  for (const auto& [call, source] : active_sources_) source->HandleLinksChanged();
 }
 
 // A job's calls are decided in order.
@@ -33,6 +36,15 @@ void DataShard::CloseDecidedSteps() {
     } else {
       entry = steps_.upper_bound({call.job, UINT64_MAX});
     }
+  }
+}
+
+// A call whose ranks are all lost may never be decided. The log of a serving machine has the ranks
+// that sent tokens in earlier epochs.
+void DataShard::CloseAbandonedRelays() {
+  for (const auto& [call, step] : steps_) {
+    const JobSnapshot* job = context_.snapshot->FindJob(call.job);
+    if (job != nullptr && job->GetCallRanks(call.index).IsEmpty()) step->CloseEarlierRelays();
   }
 }
 
@@ -174,12 +186,15 @@ StepProgress DataShard::GetProgress() const {
   return first.value_or(StepProgress{});
 }
 
-// The relays of earlier epochs are closed, or were those of another process. A new one would take
+// The relays of the other epochs are closed, or were those of another process. A new one would take
 // their answers for its own entries.
 StepStream* DataShard::FindOrOpenStream(const StepTag& tag) {
-  if (tag.epoch != context_.transport.GetEpoch()) return nullptr;
+  const Epoch epoch = context_.transport.GetEpoch();
+  const Epoch oldest_epoch = tag.is_two_call != 0 ? epoch : context_.transport.GetAdmissionEpoch();
+  if (tag.epoch < oldest_epoch || tag.epoch > epoch) return nullptr;
   Step* step = FindOrOpenStep(tag.GetCall());
-  return step == nullptr ? nullptr : &step->OpenRelay(tag).GetStream();
+  if (step == nullptr || tag.epoch < step->GetOldestEpoch()) return nullptr;
+  return &step->OpenRelay(tag).GetStream();
 }
 
 void DataShard::HandleStepRecords(StepStream& stream, Port port,

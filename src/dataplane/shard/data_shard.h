@@ -35,11 +35,13 @@ class DataShard final : private StepRecordHandler {
   // Valid after the router's Poll, which may change the pace of the sources.
   [[nodiscard]] Time GetNextDeadline() const;
 
-  // True if the shard has tokens in flight, as a source or as a relay.
+  // True if the shard has tokens in flight, as a source or as a relay of this epoch.
   [[nodiscard]] bool HasStepInFlight() const;
   // Returns the progress of this rank's step that is closest to its end.
   [[nodiscard]] StepProgress GetProgress() const;
-  [[nodiscard]] std::size_t GetOpenTokenCount() const { return context_.open_token_count; }
+  [[nodiscard]] std::size_t GetOpenTokenCount() const {
+    return context_.open_token_count + context_.earlier_open_token_count;
+  }
 
  private:
   [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
@@ -61,6 +63,7 @@ class DataShard final : private StepRecordHandler {
   // Returns nullptr if the call is decided.
   [[nodiscard]] Step* FindOrOpenStep(const CallId& call);
   void CloseDecidedSteps();
+  void CloseAbandonedRelays();
   [[nodiscard]] shard_event::ShardStatus MakeStatus() const;
 
   ShardContext context_;

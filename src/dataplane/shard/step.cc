@@ -22,8 +22,18 @@ Step::Step(ShardContext& context, ExpertHost& expert_host, TwoCallSteps& two_cal
            const CallId& call)
     : context_(context), expert_host_(expert_host), two_call_steps_(two_call_steps), call_(call) {}
 
+template <typename Predicate>
+void Step::CloseRelays(Predicate is_closed) {
+  relays_.remove_if([&](const Relay& relay) {
+    if (!is_closed(relay.GetTag())) return false;
+    expert_host_.CancelRequests(relay);
+    AddLinkLoads(relay, earlier_link_loads_);
+    return true;
+  });
+}
+
 Step::~Step() {
-  CloseRelays();
+  CloseRelays([](const StepTag& /*tag*/) { return true; });
   expert_host_.CancelRetainedRequests(call_);
   if (two_call_host_) two_call_steps_.steps.erase(two_call_host_->GetNumber());
 }
@@ -79,8 +89,14 @@ void Step::HandleCallerReply(ConnectionId connection, const ExpertReply& reply) 
 void Step::EndEpoch() {
   if (source_) source_->EndEpoch();
   if (two_call_host_) two_call_host_->EndEpoch();
-  for (const Relay& relay : relays_) AddLinkLoads(relay, earlier_link_loads_);
-  CloseRelays();
+  CloseRelays([](const StepTag& tag) { return tag.is_two_call != 0; });
+  for (Relay& relay : relays_) relay.MoveOpenTokenCount(context_.earlier_open_token_count);
+}
+
+void Step::CloseEarlierRelays() {
+  oldest_epoch_ = context_.transport.GetEpoch();
+  CloseRelays([&](const StepTag& tag) { return tag.epoch < oldest_epoch_; });
+  expert_host_.CancelRetainedRequests(call_);
 }
 
 CallWait Step::DescribeWait() const {
@@ -112,7 +128,10 @@ Relay& Step::OpenRelay(const StepTag& tag) {
   }
   RelayListener& listener = *this;
   return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport,
-                              context_.router.GetTraffic(), listener, context_.open_token_count);
+                              context_.router.GetTraffic(), listener,
+                              tag.epoch == context_.transport.GetEpoch()
+                                  ? context_.open_token_count
+                                  : context_.earlier_open_token_count);
 }
 
 Delivery Step::RunExperts(const ExpertWork& work) {
@@ -147,11 +166,6 @@ TwoCallHost& Step::OpenTwoCallHost() {
       two_call_host_ = std::make_unique<TwoCallHost>(context_, expert_host_, call_, number);
   }
   return *two_call_host_;
-}
-
-void Step::CloseRelays() {
-  for (const Relay& relay : relays_) expert_host_.CancelRequests(relay);
-  relays_.clear();
 }
 
 }  // namespace hulmesh

@@ -34,6 +34,8 @@ class Step final : private RelayListener {
   void DropSource();
   void PassBarrier();
   void EndEpoch();
+  // No source awaits the tokens of the earlier epochs any more.
+  void CloseEarlierRelays();
   // These two require a step of TwoCallSteps.
   void HandleSnapshotChanged();
   void HandleCallerReply(ConnectionId connection, const ExpertReply& reply);
@@ -43,6 +45,8 @@ class Step final : private RelayListener {
   [[nodiscard]] bool HasOpenWorkerRequests() const;
   // Returns nullptr if the shard has no tokens of this rank.
   [[nodiscard]] Source* FindSource() const { return source_.get(); }
+  // Returns the epoch below which OpenRelay must not be called.
+  [[nodiscard]] Epoch GetOldestEpoch() const { return oldest_epoch_; }
   [[nodiscard]] Relay& OpenRelay(const StepTag& tag);
 
  private:
@@ -56,14 +60,16 @@ class Step final : private RelayListener {
   [[nodiscard]] TwoCallHost& OpenTwoCallHost();
   // Fails the caller's source, and returns true, if the tokens for it did not fit the memory.
   bool ReportHostFailure();
-  void CloseRelays();
+  template <typename Predicate>
+  void CloseRelays(Predicate is_closed);
 
   ShardContext& context_;
   ExpertHost& expert_host_;
   TwoCallSteps& two_call_steps_;
   const CallId call_;
-  std::list<Relay> relays_;  // Of this epoch; several if the ranks have different tags.
-  std::array<LinkLoad, kPortCount> earlier_link_loads_{};  // Of earlier epochs.
+  std::list<Relay> relays_;                                // One for each tag.
+  std::array<LinkLoad, kPortCount> earlier_link_loads_{};  // Of the closed relays.
+  Epoch oldest_epoch_ = 0;
   std::unique_ptr<Source> source_;
   std::unique_ptr<TwoCallHost> two_call_host_;
   std::optional<SourceId> caller_source_;     // Until it fails or is dropped.

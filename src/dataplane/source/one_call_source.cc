@@ -32,31 +32,86 @@ MachineSet OneCallSource::FindLoadingHosts() const {
   return hosts;
 }
 
+void OneCallSource::HandleLinksChanged() {
+  if (!IsRunning()) return;
+  for (const std::uint32_t token_index : ListLostTokens(GetEpoch())) ScheduleResend(token_index);
+}
+
 void OneCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const UnavailableSlots> unavailable,
                                         std::span<const PartialSumView> sums) {
   const Attempt attempt = attempts_.Remove(handle);
-  --attempt_count_;
+  const std::uint32_t token_index = attempt.token_index;
+  if (IsFinished(token_index)) return;
+  // The backup paths and the placement of an earlier epoch may no longer exist.
+  const bool is_of_this_epoch = IsRunning() && attempt.epoch == GetEpoch();
   if (unavailable.empty()) {
-    if (!failed_hosts_.empty()) failed_hosts_.erase(attempt.token_index);
-    FinishToken(attempt.token_index, 0, sums, attempt.backup_paths);
-    return;
+    static const BackupPaths kShortestPaths;
+    return CompleteToken(token_index, 0, sums,
+                         is_of_this_epoch ? attempt.backup_paths : kShortestPaths);
   }
-  FailedHosts& failed = failed_hosts_[attempt.token_index];
-  for (const UnavailableSlots& answer : unavailable) {
-    if (answer.reason == UnavailableReason::kOwnerChanged) Fail(answer);
-    failed.answers.push_back(answer);
+  if (!IsInFlight(token_index) || tokens_[token_index].handle != handle) return;
+  if (is_of_this_epoch) {
+    for (const UnavailableSlots& answer : unavailable) {
+      if (answer.reason == UnavailableReason::kOwnerChanged) return Fail(answer);
+      failed_hosts_[token_index].answers.push_back(answer);
+    }
   }
-  ++waiting_count_;
-  ScheduleRetry(attempt.token_index, {});
+  ScheduleResend(token_index);
 }
 
 void OneCallSource::EndEpoch() {
   Source::EndEpoch();
-  attempts_ = {};
-  attempt_count_ = 0;
   failed_hosts_.clear();
-  waiting_count_ = 0;
+  for (std::uint32_t token_index = 0; token_index < tokens_.size(); ++token_index) {
+    if (!IsInFlight(token_index)) SetStage(token_index, Stage::kIdle);
+  }
+}
+
+void OneCallSource::PrepareRound(Epoch epoch) {
+  for (const std::uint32_t token_index : ListLostTokens(epoch)) SetStage(token_index, Stage::kIdle);
+}
+
+void OneCallSource::SetStage(std::uint32_t token_index, Stage stage) {
+  open_count_ += stage != Stage::kIdle ? 1 : 0;
+  open_count_ -= std::exchange(tokens_[token_index].stage, stage) != Stage::kIdle ? 1 : 0;
+}
+
+void OneCallSource::ScheduleResend(std::uint32_t token_index) {
+  SetStage(token_index, IsRunning() ? Stage::kScheduled : Stage::kIdle);
+  if (IsRunning()) ScheduleRetry(token_index, {});
+}
+
+void OneCallSource::CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
+                                  std::span<const PartialSumView> sums,
+                                  const BackupPaths& backup_paths) {
+  SetStage(token_index, Stage::kIdle);
+  if (!failed_hosts_.empty()) failed_hosts_.erase(token_index);
+  FinishToken(token_index, refused_slots, sums, backup_paths);
+}
+
+// Each loss leads to a new epoch, and until then the routes would cross the same links.
+std::vector<std::uint32_t> OneCallSource::ListLostTokens(Epoch epoch) const {
+  const ShardContext& context = GetContext();
+  std::vector<std::uint32_t> token_indexes;
+  for (std::uint32_t handle = 0; handle < attempts_.GetCapacity(); ++handle) {
+    const Attempt& attempt = attempts_[handle];
+    if (!IsInFlight(attempt.token_index) || tokens_[attempt.token_index].handle != handle ||
+        attempt.epoch >= epoch) {
+      continue;
+    }
+    bool is_lost = attempt.epoch < context.transport.GetAdmissionEpoch();
+    auto check_link = [&](LinkId link, const Subtree& /*subtree*/) {
+      is_lost |= context.snapshot->links->GetLossEpoch(link) >= attempt.epoch;
+    };
+    for (std::size_t index = 0; index < attempt.nodes.size();) {
+      index +=
+          VisitSubtree(context.config.topology, context.machine, &attempt.nodes[index], check_link)
+              .node_count;
+    }
+    if (is_lost) token_indexes.push_back(attempt.token_index);
+  }
+  return token_indexes;
 }
 
 void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
@@ -65,7 +120,7 @@ void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
   request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
   pinned_hosts_ = context.balancer.PinSlots(request, context.snapshot->members, GetTag().index);
   if (!slot_hosts_.empty()) {
-    PinEarlierHosts(token_indexes, request);
+    PinEarlierHosts(token_indexes, request, pinned_hosts_);
   } else if (context.config.expert_mode == ExpertMode::kClient ||
              context.config.expert_row_time > Duration{}) {
     slot_hosts_.assign(std::size_t{GetTokenCount()} * context.config.top_k, kNoMachine);
@@ -74,7 +129,8 @@ void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
 }
 
 void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes,
-                                    const BatchRequest& request) {
+                                    const BatchRequest& request,
+                                    std::vector<MachineId>& pinned_hosts) const {
   const ShardContext& context = GetContext();
   const std::size_t top_k = context.config.top_k;
   const ForwardingSnapshot& snapshot = *context.snapshot;
@@ -86,29 +142,28 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
     const std::span<const MachineId> hosts =
         request.placement->GetHosts(request.layer, request.expert_ids[index]);
     if (hosts.size() < 2 || !std::ranges::binary_search(hosts, host)) continue;
-    pinned_hosts_.resize(request.expert_ids.size(), kNoMachine);
-    pinned_hosts_[index] = host;
+    pinned_hosts.resize(request.expert_ids.size(), kNoMachine);
+    pinned_hosts[index] = host;
   }
 }
 
 bool OneCallSource::IsWindowOpen() const {
   const ClusterConfig& config = GetContext().config;
-  const std::size_t count = attempt_count_ + waiting_count_;
-  const std::size_t byte_count = count * config.GetResultRowBytes();
+  const std::size_t byte_count = open_count_ * config.GetResultRowBytes();
   if (byte_count >= kWindowBytes &&
       (config.expert_mode == ExpertMode::kBuiltin ||
        byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
     return false;
   }
-  return count < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
+  return open_count_ < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
          GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
 }
 
 void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {
+  if (IsFinished(token_index)) return;
   if (route.refused_slots != 0) {
-    failed_hosts_.erase(token_index);
-    FinishToken(token_index, route.refused_slots | FindUnservedSlots(token_index), {},
-                route.backup_paths);
+    CompleteToken(token_index, route.refused_slots | FindUnservedSlots(token_index), {},
+                  route.backup_paths);
     return;
   }
   if (!slot_hosts_.empty()) {
@@ -116,14 +171,17 @@ void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& rou
     FindSlotHosts(context.config.topology, context.machine, route.nodes,
                   &slot_hosts_[std::size_t{token_index} * context.config.top_k]);
   }
-  ++attempt_count_;
-  SendToken(attempts_.Insert({token_index, std::move(route.backup_paths)}), token_index,
-            route.nodes);
+  const std::uint32_t handle =
+      attempts_.Insert({token_index, GetEpoch(), route.nodes, std::move(route.backup_paths)});
+  tokens_[token_index].handle = handle;
+  SetStage(token_index, Stage::kSent);
+  SendToken(handle, token_index, route.nodes);
 }
 
 void OneCallSource::RetryToken(std::uint32_t token_index) {
+  if (IsFinished(token_index)) return;
   ShardContext& context = GetContext();
-  FailedHosts& failed = failed_hosts_.at(token_index);
+  FailedHosts& failed = failed_hosts_[token_index];
   const bool has_waited = std::exchange(failed.has_waited, false);
   if (has_waited) {
     std::erase_if(failed.answers, [](const UnavailableSlots& answer) {
@@ -142,6 +200,10 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
   BatchRequest request = MakeRetryRequest(token_index);
   request.excluded_hosts = excluded_hosts;
   request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
+  std::vector<MachineId> pinned_hosts;
+  if (failed.answers.empty() && !has_waited && !slot_hosts_.empty())
+    PinEarlierHosts({&token_index, 1}, request, pinned_hosts);
+  request.pinned_hosts = pinned_hosts;
   TokenRoute route;
   context.router.RouteToken(request, route);
 
@@ -158,7 +220,6 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
     Fail(answer);
     return;
   }
-  --waiting_count_;
   route.refused_slots = final_slots;
   HandleRoutedToken(token_index, route);
 }

@@ -35,16 +35,26 @@ void Source::Fail(decltype(shard_event::SourceFailed::cause) cause) {
   context_.events.emplace_back(shard_event::SourceFailed{id_, std::move(cause)});
 }
 
+bool Source::IsSendingThrough(const Relay& relay) const {
+  return !HasEnded() && first_epoch_ && relay.GetTag().epoch >= *first_epoch_ &&
+         relay.GetTag().RemoveEpoch() == tag_;
+}
+
 void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   if (HasEnded()) return;
+  PrepareRound(command.epoch);
   const PlacementSnapshot& placement = *context_.snapshot->placement;
-  round_ = std::make_unique<Round>(Round{&relay, context_.now, placement.version});
-  if (!first_placement_version_) first_placement_version_ = placement.version;
+  round_ =
+      std::make_unique<Round>(Round{&relay, context_.now, unfinished_count_, placement.version});
+  if (!first_epoch_) {
+    first_epoch_ = command.epoch;
+    first_placement_version_ = placement.version;
+  }
   Round& round = *round_;
   round.token_indexes.reserve(unfinished_count_);
   round.expert_ids.reserve(std::size_t{unfinished_count_} * context_.config.top_k);
   for (std::uint32_t token_index = 0; token_index < is_unfinished_.size(); ++token_index) {
-    if (!is_unfinished_[token_index]) continue;
+    if (IsFinished(token_index) || IsInFlight(token_index)) continue;
     round.token_indexes.push_back(token_index);
     std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
   }
@@ -109,7 +119,7 @@ std::optional<StepProgress> Source::GetProgress() const {
   if (!IsRunning() || tag_.is_two_call != 0) return std::nullopt;
   const Duration elapsed_time = context_.now - round_->start_time;
   const Duration expected_duration = GetExpectedDuration();
-  const std::int64_t finished_count = std::ssize(round_->token_indexes) - unfinished_count_;
+  const std::int64_t finished_count = round_->unfinished_count - unfinished_count_;
   return StepProgress{
       .elapsed_time = elapsed_time,
       .remaining_time = std::max<Duration>(expected_duration - elapsed_time,
@@ -137,8 +147,10 @@ void Source::SendToken(std::uint32_t handle, std::uint32_t token_index,
   thread_local Bytes route;
   EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route,
               round_->announced_counts);
-  const std::uint8_t progress =
-      (round_->routed_count - 1) * RecordHeader::kProgressCount / round_->token_indexes.size();
+  const std::uint8_t progress = round_->routed_count == 0
+                                    ? 0
+                                    : (round_->routed_count - 1) * RecordHeader::kProgressCount /
+                                          round_->token_indexes.size();
   round_->relay->StartToken(handle, token_index, progress, route, batch_->GetRow(token_index));
 }
 

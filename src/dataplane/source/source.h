@@ -11,8 +11,8 @@
 namespace hulmesh {
 
 // One shard's tokens of this rank in one call. It sends them at the router's pace, and stores and
-// returns their results. A finished token stands; each epoch starts a new round with the others.
-// The derived types decide what happens while a token is in flight.
+// returns their results. Each epoch starts a new round with the tokens that are neither finished
+// nor in flight. The derived types decide what happens while a token is in flight.
 class Source {
  public:
   Source(const Source&) = delete;
@@ -24,13 +24,12 @@ class Source {
   [[nodiscard]] virtual MachineSet FindLoadingHosts() const = 0;
   virtual void HandleBarrier() {}
   virtual void HandleSnapshotChanged() {}
+  virtual void HandleLinksChanged() {}
   // Reports the first failure. The source stops in the next Poll.
   void Fail(decltype(shard_event::SourceFailed::cause) cause);
 
   // True if the source takes the answers for the tokens that were started on `relay`.
-  [[nodiscard]] bool IsSendingThrough(const Relay& relay) const {
-    return IsRunning() && round_->relay == &relay;
-  }
+  [[nodiscard]] bool IsSendingThrough(const Relay& relay) const;
   // These have the contracts of the RelayListener methods, for such a relay.
   virtual void HandleTokenComplete(std::uint32_t handle,
                                    std::span<const UnavailableSlots> unavailable,
@@ -53,6 +52,9 @@ class Source {
  protected:
   Source(ShardContext& context, shard_command::OpenSource command);
 
+  // Precedes the round of `epoch`, which omits the tokens that are then in flight.
+  virtual void PrepareRound(Epoch /*epoch*/) {}
+  [[nodiscard]] virtual bool IsInFlight(std::uint32_t /*token_index*/) const { return false; }
   // Adds the constraints of the mode to the request for a round's `token_indexes`. Its spans must
   // stay valid until EndEpoch.
   virtual void ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
@@ -64,7 +66,13 @@ class Source {
   virtual void RetryToken(std::uint32_t token_index) = 0;
 
   [[nodiscard]] ShardContext& GetContext() const { return context_; }
-  // True while the answers for tokens in flight matter. The following methods require it.
+  [[nodiscard]] bool IsFinished(std::uint32_t token_index) const {
+    return !is_unfinished_[token_index];
+  }
+  // Requires an unfinished token, but no round.
+  void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
+                   std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
+  // True while tokens can be sent. The following methods require it.
   [[nodiscard]] bool IsRunning() const { return round_ != nullptr && !has_failed_; }
   [[nodiscard]] std::uint32_t GetTokenCount() const { return batch_->GetTokenCount(); }
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::uint32_t token_index) const {
@@ -73,6 +81,7 @@ class Source {
   [[nodiscard]] Duration GetExpectedDuration() const {
     return round_->router->GetExpectedDuration();
   }
+  [[nodiscard]] Epoch GetEpoch() const { return round_->relay->GetTag().epoch; }
   [[nodiscard]] Time GetWorkerDeadline() const { return worker_deadline_; }
   // True if the router has returned each token of this round.
   [[nodiscard]] bool AreTokensRouted() const;
@@ -81,15 +90,14 @@ class Source {
   void ScheduleRetry(std::uint32_t token_index, Duration delay);
   // The relay may call HandleTokenComplete or HandleTokenDelivered before this returns.
   void SendToken(std::uint32_t handle, std::uint32_t token_index, std::span<const RouteNode> nodes);
-  void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
-                   std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
   void MarkChanged() { context_.changed_calls.push_back(tag_.GetCall()); }
 
  private:
-  // The sending of the unfinished tokens in one epoch.
+  // The sending of tokens in one epoch.
   struct Round {
     Relay* relay = nullptr;
     Time start_time{};
+    std::uint32_t unfinished_count = 0;  // At the start.
     PlacementVersion placement_version = 0;
     std::vector<std::uint32_t> token_indexes;  // Maps the router's indexes to the client's.
     std::vector<ExpertId> expert_ids;
@@ -114,7 +122,9 @@ class Source {
   std::uint32_t unfinished_count_;
   bool has_failed_ = false;
   std::unique_ptr<Round> round_;
-  std::optional<PlacementVersion> first_placement_version_;  // Of the first round.
+  // Of the first round.
+  std::optional<Epoch> first_epoch_;
+  std::optional<PlacementVersion> first_placement_version_;
   Bytes client_output_;
 };
 

@@ -112,7 +112,13 @@ void LinkQueue::RemoveStream(const StepStream& stream) {
   }
 }
 
-void LinkQueue::EndEpoch() {
+void LinkQueue::EndEpoch(bool keeps_streams) {
+  std::vector<Bucket*> kept_buckets;
+  std::erase_if(order_, [&](Bucket* bucket) {
+    if (!keeps_streams || bucket->stream == nullptr) return false;
+    kept_buckets.push_back(bucket);
+    return true;
+  });
   std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
   FrameChecksum unused_checksum(0);
   for (ChunkedBytes record; !IsEmpty(); record.Clear()) {
@@ -122,6 +128,8 @@ void LinkQueue::EndEpoch() {
       kept_records.emplace_back(attributes, ConcatenateBytes(record.parts));
   }
   for (const auto& [attributes, record] : kept_records) Push(attributes, {record}, {});
+  // Only control records outlive an epoch, and those precede all streams.
+  order_.insert(order_.end(), kept_buckets.begin(), kept_buckets.end());
 }
 
 std::size_t LinkQueue::GetFrontIndex() const {

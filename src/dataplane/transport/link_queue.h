@@ -91,8 +91,8 @@ class LinkQueue {
 
   void Clear();
   void RemoveStream(const StepStream& stream);
-  // Removes all records without `outlives_epoch`.
-  void EndEpoch();
+  // Removes all records without `outlives_epoch`, but with `keeps_streams` none that has a stream.
+  void EndEpoch(bool keeps_streams);
 
  private:
   struct Rank {

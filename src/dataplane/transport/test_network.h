@@ -33,7 +33,8 @@ class TestNetwork {
 
     std::unique_ptr<Transport> transport;
     std::vector<Bytes> messages;
-    std::function<void(StepStream&, Port, const ReceivedRecord&)> handle_step_record;
+    std::function<void(StepStream&, Port, const ReceivedRecord&)> handle_step_record =
+        [](StepStream&, Port, const ReceivedRecord&) {};
     std::set<CallId> decided_steps;
     std::map<CallId, StepStream*> streams;
   };

@@ -44,14 +44,14 @@ void Transport::HandleLinkDown(Port port) {
 
 void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
   epoch_ = record.epoch;
-  is_member_ = is_member;
+  if (!std::exchange(is_member_, is_member)) admission_epoch_ = epoch_;
   link_costs_ = GetControlLinkCosts(config_.topology, record);
   unicast_paths_.reset();
   for (Port port = 0; port < kPortCount; ++port) {
     Link& link = links_[port];
     link.is_in_epoch =
         is_member && link.is_connected && link_costs_[MakeLinkId(machine_, port)] != 0;
-    link.queue.EndEpoch();
+    link.queue.EndEpoch(/*keeps_streams=*/link.is_in_epoch);
   }
   detours_.clear();
   local_messages_.clear();

@@ -66,7 +66,7 @@ class Transport {
 
   void HandleLinkUp(Port port) { links_[port].is_connected = true; }
   void HandleLinkDown(Port port);
-  // Drops everything that belongs to the previous epoch.
+  // Drops the messages of the previous epoch, and the step records of the links that it omits.
   void BeginEpoch(const EpochRecord& record, bool is_member);
   // Starts or stops detours around this machine's degraded links.
   void SetView(const NetworkView& view);
@@ -97,6 +97,8 @@ class Transport {
   }
 
   [[nodiscard]] Epoch GetEpoch() const { return epoch_; }
+  // Returns the epoch from which this machine has been a member, if it is one.
+  [[nodiscard]] Epoch GetAdmissionEpoch() const { return admission_epoch_; }
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   void DeliverLocalMessages();
   [[nodiscard]] const LinkByteCounts& GetByteCounts(Port port) const { return links_[port].counts; }
@@ -141,6 +143,7 @@ class Transport {
   TransportListener& listener_;
   StepRecordHandler* step_handler_ = nullptr;
   Epoch epoch_ = 0;
+  Epoch admission_epoch_ = 0;
   bool is_member_ = false;
   std::array<Link, kPortCount> links_;
   std::vector<std::uint8_t> link_costs_;

@@ -1,0 +1,50 @@
+# Local repair: attempts that outlive an epoch
+
+## Problem
+
+Each epoch voided all relay state, and every source sent all its unfinished tokens again. A kill on 512 machines added 25-29% dispatch records,
+although a tree has 19 links, and so about 4% of the tokens in flight cross a given machine. Faster detection would have given each pause the same waste.
+
+## Attempts
+
+A token that is sent again may still be answered, so the first complete attempt wins. The source waits only for the latest one.
+
+| Question | Options | Choice |
+|---|---|---|
+| What does a replaced attempt's "unavailable" mean? | Merge the failures of all attempts, or ignore it | Ignored. A token then has one state, as before, and no loser can fail a call |
+| And that of a surviving attempt of an earlier epoch? | Keep its placement from retiring, or ignore the answer and resend | Resend. That is what every epoch did, so the retirement of placements needed no change |
+| Cancel a loser's entries? | A cancel record, or wait for the decision | Wait. A cancellation would let an index be reused before its answer |
+
+## Which attempts are lost
+
+Missing a loss hangs a step, so the rule must cover each way in which a record disappears: a closed connection, a link that is reset and is in the next
+epoch again, a held-down link that an epoch omits, a detour, a machine that has restarted or was no member, and any machine that skips epochs.
+
+| Option | Verdict |
+|---|---|
+| Compare consecutive epoch records | Not built. They do not show a reset link or a detour, and a source can skip one. Sessions in the record would change the format in etcd |
+| Each source watches the flooded sessions | Not built. A machine drops records on a connection that began after its epoch. A source that adopts that epoch late already knows the new session, and never sees a change |
+| Each relay reports the tokens that it has lost | Not built. Over half of all hops keep no state |
+| **Each machine floods, for each port, the latest epoch in which it may have lost a record** | Chosen |
+
+The chosen rule needs no history at the source: it compares two numbers. A machine handles a token only in the token's epoch or later, so its loss epoch is never below the token's.
+If it dies before it has published a loss, its parent in the tree loses a link and publishes that; the induction ends at the source.
+A link with detours counts as lossy in each epoch. That is too much, but it also moves the tokens off a slow link.
+
+A link state grows by 24 bytes after its machine's first loss.
+
+## Gain
+
+`hulmesh simulate --replicas=2 --tokens=64 --link-rate=10Mbit --steps=3 --fault=step=2,kind=kill,machine=41`, 512 machines:
+
+| Step with the kill | Before | After |
+|---|---|---|
+| Links per token (18.99 in a healthy step) | 24.33, +28% | 19.28, +1.5% |
+| Load ratio (1.07 in a healthy step) | 1.43 | 1.16 |
+
+## What failed
+
+- **Entries that nobody frees.** I assumed that every call is decided at last. The call of a job whose only rank has died is not, and one of 4,000 seeds found
+  its entries a minute later. The next epoch used to free them. Now a shard closes the earlier relays of a call without ranks, and refuses their tags.
+- **Backup paths.** A token carries the paths of its backup from the time of its routing. After an epoch they can cross a dead link, and the holder would wait for that row.
+- **Two requests for one slot.** Each attempt can leave a retained request on the same host, and both would answer a third attempt.
