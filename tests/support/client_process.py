@@ -9,6 +9,9 @@ import hulmesh
 
 
 def serve_requests(pipe, state_dir, ranks, options):
+    # In the test runner's process group, a paused client would get SIGHUP when the runner's shell
+    # exits and orphans that group.
+    os.setpgid(0, 0)
     try:
         client = hulmesh.connect(state_dir, ranks, **options)
     except hulmesh.Error as error:
@@ -69,4 +72,5 @@ class ClientProcess:
         os.waitid(os.P_PID, self.pid, os.WSTOPPED)
 
     def resume(self):
+        assert self._process.is_alive(), f"the paused client has exitcode={self._process.exitcode}"
         os.kill(self.pid, signal.SIGCONT)
