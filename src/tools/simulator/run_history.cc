@@ -153,7 +153,9 @@ void RunHistory::AddOutcome(const Outcome& outcome) {
 void RunHistory::AddStart(const JobStarted& entry) {
   const CallIndex index = registry_.jobs.FindJob(entry.job)->next_index;
   const bool follows_commit = index > 0 && FindStep({entry.job, index - 1})->outcome.IsCommitted();
-  const bool is_continued = follows_commit && !runs_[entry.job].empty();
+  // Only a change of the model id may start a job again without a failed step.
+  const bool is_continued =
+      follows_commit && !runs_[entry.job].empty() && runs_[entry.job].back().has_model_change;
   JobRun run{index, is_continued ? runs_[entry.job].back().resumption_index : index,
              registry_.members, entry.model_id};
   for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
@@ -169,6 +171,11 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
     if (registry_.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost) {
       latest_returns_[{entry.job, rank}] = {GetTime(), registry_.epoch};
     }
+  }
+  const JobClient* job_client = registry_.jobs.FindJob(entry.job)->FindClient(entry.client.id);
+  if (job_client != nullptr && job_client->description.model_id != entry.client.model_id &&
+      runs_.contains(entry.job)) {
+    runs_.at(entry.job).back().has_model_change = true;
   }
   if (!entry.client.serves_experts) return;
   const MachineSet new_machines =

@@ -28,6 +28,7 @@ struct JobRun {
   // worker may change to `model_id` later.
   std::map<MachineId, WorkerIdentity> workers;
   bool has_other_worker = false;  // A worker with another identity or model id has attached.
+  bool has_model_change = false;  // A client of the job has changed its model id.
 };
 
 struct PlacementPeriod {
