@@ -91,6 +91,20 @@ def test_owner_change_fails_one_step_of_each_affected_job(cluster):
                 exchange_and_check(client)
 
 
+def test_owner_with_another_model_id_fails_no_step_that_avoids_its_experts(cluster):
+    options = {"expert_fn": run_scaling_expert, "model_id": "first"}
+    with cluster.connect(OTHER_RANKS, **options) as client:
+        with cluster.connect([3], **options):
+            exchange_and_check(client)
+        with cluster.connect([3], expert_fn=run_negating_expert, model_id="second"):
+            x, ids, weights = make_batch(client.settings, 20)
+            batches = {0: (x, ids % 5, weights)}  # Machine 3 hosts only expert 5.
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+            with pytest.raises(hulmesh.StepFailed) as failure:
+                exchange_and_check(client)
+            assert failure.value.reason == FailureReason.MODEL_MISMATCH
+
+
 def test_owner_with_the_same_model_id_fails_no_step(cluster):
     options = {"expert_fn": run_scaling_expert, "model_id": "first"}
     with cluster.connect(OTHER_RANKS, **options) as client:

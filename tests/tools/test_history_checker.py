@@ -64,10 +64,12 @@ def test_promises_hold_with_builtin_experts(recorded_history):
         assert checker.counts[name] > 0
 
 
-@pytest.mark.parametrize("expert_api", ["streaming", "two_call"])
-def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api):
+@pytest.mark.parametrize(
+    ("expert_api", "model_id"), [("streaming", "model"), ("streaming", ""), ("two_call", "")]
+)
+def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api, model_id):
     kinds = ["crash_wiped", "isolation", "job_restart", "rolling_restart"]
-    settings = {"expert_api": expert_api, "model_id": "model" if expert_api == "streaming" else ""}
+    settings = {"expert_api": expert_api, "model_id": model_id}
     history = record_episodes(hulmesh_path, tmp_path, kinds, clients=3, **settings)
     assert HistoryChecker(history).find_violations() == []
 
