@@ -32,4 +32,4 @@ The [design](../moving-experts.md) replaces the above. A process cannot change i
 
 ## Test
 
-`test_rebalancer_replaces_an_updated_process_that_dies_with_its_machine` in `tests/pytorch/test_python_torch_moving_experts.py`.
+`test_rebalancer_replaces_a_process_that_dies_with_its_machine` in `tests/pytorch/test_python_torch_moving_experts.py`.

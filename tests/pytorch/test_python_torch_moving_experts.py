@@ -220,11 +220,13 @@ def test_only_copy_of_an_update_outlasts_a_placement_that_its_receiver_missed(ch
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
-def test_rebalancer_replaces_an_updated_process_that_dies_with_its_machine(checkpoint, tmp_path):
+@pytest.mark.parametrize("is_updated", [False, True])
+def test_rebalancer_replaces_a_process_that_dies_with_its_machine(checkpoint, tmp_path, is_updated):
     """PL64."""
 
     def check_rank(rank, model, barrier):
-        scale_experts(model, -2)
+        if is_updated:
+            scale_experts(model, -2)
         barrier()
         if rank == 1:
             cluster.inject_fault("kill", machine=1)
@@ -234,8 +236,9 @@ def test_rebalancer_replaces_an_updated_process_that_dies_with_its_machine(check
         if rank == 0:
             assert_logits_are_close(wait_for_logits(model), expected)
 
-    expected = compute_logits(create_scaled_model(-2))
-    options = {"checkpoint": checkpoint, "version_directory": tmp_path / "versions"}
+    expected = compute_logits(create_scaled_model(-2 if is_updated else 1))
+    directory = tmp_path / "versions" if is_updated else None
+    options = {"checkpoint": checkpoint, "version_directory": directory}
     with start_model_cluster(4, [*range(8), *[-1] * 8], rebalance_slots=8) as cluster:
         run_model_ranks(cluster, check_rank, **options)
 
@@ -434,6 +437,20 @@ def test_optimizer_from_before_a_move_raises(checkpoint, initial_row):
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
+def test_optimizer_without_experts_may_precede_a_move(checkpoint):
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(model.lm_head.parameters(), lr=100)
+        old_weight = model.lm_head.weight.clone()
+        swap_experts(rank, model, barrier)
+        model.expert_parallelism.begin_training(requires_grad=False)
+        run_backward(model, rank)
+        optimizer.step()
+        assert not torch.equal(model.lm_head.weight, old_weight)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
 def test_abandoned_change_does_not_prevent_training(checkpoint):
     def check_rank(rank, model, barrier):
         scale_experts(model, -1 if rank == 1 else 1)
@@ -480,6 +497,7 @@ def test_parameters_can_be_listed_during_a_move(checkpoint):
         next(open_iterator)
         swap_experts(rank, model, barrier)
         assert len(list(open_iterator)) == 7
+        assert_parameters_have_slot_order(model, SWAPPED_ROW[4 * rank : 4 * rank + 4])
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
