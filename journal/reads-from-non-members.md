@@ -61,5 +61,6 @@ With the search removed from the fetch, the simulator's check of P4 fails on 11 
 ## Limits
 
 - A non-member answers other nodes, but no client. A client needs a member on its own host.
-- A fetch does not notice that the connection to a holder is slow. It moves to the other holder only after 10 s without a byte.
+- A fetch does not notice that a non-member's connection or disk is slow. It moves to the other holder only after 10 s without a byte. Since the client repeats the fetch after
+  2, 4 and 8 s, that takes 24 s in all, as measured with both holders cut off and the reads of the first one stalled.
 - Results in files of format version 1 become readable once their machine has been a member.
