@@ -34,18 +34,30 @@ class Iteration:
 
     Entry and commit steps have labels that no other call has, so each pairs only with its
     counterpart. The client keeps no state, so a scope that skips `__exit__` affects no later one.
+    Without `allow_new_losses`, `allow_lost_ranks` covers only the ranks that the entry step lost.
     """
 
-    def __init__(self, job: Job, index: int, allow_lost_ranks: bool, timeout: float) -> None:
+    def __init__(
+        self,
+        job: Job,
+        index: int,
+        allow_lost_ranks: bool,
+        timeout: float,
+        allow_new_losses: bool = True,
+    ) -> None:
         self._job = job
         self._index = self._next_index = index
         self._allow_lost_ranks = allow_lost_ranks
+        self._allow_new_losses = allow_new_losses
+        self._required_ranks: set[int] = set()
         self._timeout = timeout
 
     def __enter__(self) -> None:
         try:
             self._job.synchronize(timeout=self._timeout)
-            self._check_lost_ranks(self._take_entry_step())
+            self._check_lost_ranks(lost_ranks := self._take_entry_step())
+            if not self._allow_new_losses:
+                self._required_ranks = self._job._world.difference(lost_ranks)
             self._job._backward_state.may_have_stale_experts = False
         except _STEP_ERRORS as error:
             self._discard_errors()
@@ -98,6 +110,8 @@ class Iteration:
             raise RankLost(f"all ranks {self._job.ranks} of this client were lost")
         if lost_ranks and not self._allow_lost_ranks:
             raise RankLost(f"ranks {lost_ranks} were lost, and allow_lost_ranks=False")
+        if new_losses := self._required_ranks.intersection(lost_ranks):
+            raise RankLost(f"ranks {sorted(new_losses)} were lost after it had begun")
 
     def _abort(self, error: BaseException) -> None:
         """Fails the other ranks' next step, so that they do not wait for their timeout."""

@@ -399,6 +399,37 @@ def test_process_that_missed_an_update_serves_no_term(scaled_logits):
         run_model_ranks(cluster, check_rank, create_models(3))
 
 
+def test_machine_that_dies_before_the_commit_fails_the_update_in_all_processes(scaled_logits):
+    """CN144."""
+
+    def check_rank(rank, model, barrier):
+        def prepare_and_kill_machine(*arguments):
+            prepare_version(*arguments)
+            barrier()
+            if rank == 0:
+                cluster.inject_fault("kill", machine=2)
+                wait_for_member_count(cluster, 2)
+
+        state, version = model.expert_parallelism._state, model.expert_parallelism.get_version()
+        prepare_version, state._prepare_version = state._prepare_version, prepare_and_kill_machine
+        try:
+            with pytest.raises(hulmesh.IterationFailed):
+                scale_experts(model, 5)
+        finally:
+            if rank == 0:
+                cluster.inject_fault("restart", machine=2)
+                wait_for_member_count(cluster, 3)
+                wait_until(lambda: cluster.get_status()["absent_workers"] == [])
+        del state._prepare_version
+        barrier()
+        assert model.expert_parallelism.get_version() == version
+        scale_experts(model, -2)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+
+    with start_model_cluster(3, make_row(range(3), range(3, 6), range(6, 8))) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(3))
+
+
 def run_killed_rank(rank, cluster_directory, stage, barrier, results):
     cluster = SimpleNamespace(state_dir=cluster_directory)
     model = parallelize_rank(create_model(), cluster, rank, 3)

@@ -5,8 +5,9 @@ import threading
 from collections.abc import Iterator
 from typing import Any
 
+from hulmesh._iterations import Iteration
 from hulmesh.client import Client
-from hulmesh.errors import Error, IterationFailed, OutcomeUnknown, RankLost, StepFailed
+from hulmesh.errors import Error, IterationFailed, OutcomeUnknown, StepFailed
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._group_steps import (
     append_hint,
@@ -96,9 +97,7 @@ class ServingState:
                     changed = self._experts.take_staged_experts()
                     self._prepare_version(changed, step)
             except Exception as error:
-                # The others may have committed without this rank, or without its knowledge.
-                is_lost = isinstance(error.__cause__, RankLost)
-                if not is_lost and not isinstance(error, OutcomeUnknown):
+                if not isinstance(error, OutcomeUnknown):  # Else the others may have committed.
                     weights.delete_version(self._candidate)
                 raise
             if self._candidate.name != old_version.name:
@@ -116,8 +115,12 @@ class ServingState:
         that it has missed. Returns its iteration's index. The next one is for its final barrier."""
         while True:
             index = 2 * self._update_index
+            # A process that is lost later keeps its version, and may have an expert's only copy.
+            iteration = Iteration(
+                self.group, index, True, self.group._timeout, allow_new_losses=False
+            )
             try:
-                scope.enter_context(self.group.run_iteration(index, allow_lost_ranks=True))
+                scope.enter_context(iteration)
             except IterationFailed as error:
                 if not self._needs_update_index or error.next_index == index:
                     raise
