@@ -108,6 +108,8 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
   AddFlag(command, "--expert-mode", string(FormatExpertMode(defaults.expert_mode)),
           "builtin (a synthetic expert in each node) or client",
           ParseInto(&Config::expert_mode, ParseExpertMode));
+  AddFlag(command, "--data-threads", defaults.data_thread_count,
+          "Threads of a node that handle tokens", AssignTo(&Config::data_thread_count));
   AddFlag(command, "--allow-faults", defaults.allow_faults, "Permit fault injection",
           AssignTo(&Config::allow_faults));
   AddFlag(command, "--window", defaults.GetWindow(),
@@ -152,6 +154,7 @@ std::vector<std::string> ClusterFlags::ListGivenSettingKeys() const {
       {"--rebalance-slots", "rebalance_slot_count"},
       {"--policy", "policy"},
       {"--expert-mode", "expert_mode"},
+      {"--data-threads", "data_thread_count"},
       {"--allow-faults", "allow_faults"},
       {"--window", "window"},
       {"--copies", "copy_count"},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/check.h"
 
@@ -9,44 +10,60 @@ namespace hulmesh {
 
 using Seconds = std::chrono::duration<double>;
 
-RateLimiter::RateLimiter(double bytes_per_second, Time now)
-    : bytes_per_second_(bytes_per_second),
-      credit_bytes_(ConvertToBytes(kBurst)),
-      update_time_(now) {}
+RateLimiter::RateLimiter(double bytes_per_second, Time now) : is_unlimited_(bytes_per_second == 0) {
+  bucket_->bytes_per_second = bytes_per_second;
+  bucket_->credit_bytes = bucket_->ConvertToBytes(kBurst);
+  bucket_->update_time = now;
+}
 
 void RateLimiter::SetRate(double bytes_per_second, Time now) {
+  Bucket& bucket = *bucket_;
+  const std::lock_guard lock(bucket.mutex);
   HULMESH_CHECK(!IsUnlimited() && bytes_per_second > 0, "old rate={} new rate={}",
-                bytes_per_second_, bytes_per_second);
-  AddCredit(now);
-  bytes_per_second_ = bytes_per_second;
-  credit_bytes_ = std::min(credit_bytes_, ConvertToBytes(kBurst));
+                bucket.bytes_per_second, bytes_per_second);
+  bucket.AddCredit(now);
+  bucket.bytes_per_second = bytes_per_second;
+  bucket.credit_bytes = std::min(bucket.credit_bytes, bucket.ConvertToBytes(kBurst));
 }
 
 std::size_t RateLimiter::GetBudget(std::size_t queued_bytes, Time now) {
-  AddCredit(now);
-  backlog_bytes_ = static_cast<double>(queued_bytes);
+  Bucket& bucket = *bucket_;
+  const std::lock_guard lock(bucket.mutex);
+  bucket.AddCredit(now);
+  SetBacklog(queued_bytes);
   if (queued_bytes == 0) return 0;
   if (IsUnlimited()) return kMaxBudgetBytes;
   // Half a batch suffices, so that the links of a process come to share their wake-ups.
-  if (credit_bytes_ < std::min(backlog_bytes_, ConvertToBytes(kBatch / 2))) return 0;
-  return static_cast<std::size_t>(std::min(std::ceil(credit_bytes_), double{kMaxBudgetBytes}));
+  if (bucket.credit_bytes <
+      std::min(static_cast<double>(queued_bytes), bucket.ConvertToBytes(kBatch / 2))) {
+    return 0;
+  }
+  return static_cast<std::size_t>(
+      std::min(std::ceil(bucket.credit_bytes), double{kMaxBudgetBytes}));
 }
 
 void RateLimiter::RecordTransmission(std::size_t frame_bytes) {
+  Bucket& bucket = *bucket_;
+  const std::lock_guard lock(bucket.mutex);
   const auto bytes = static_cast<double>(frame_bytes);
   transmitted_bytes_ += frame_bytes;
-  backlog_bytes_ = std::max(0.0, backlog_bytes_ - bytes);
+  SetBacklog(backlog_bytes_ - std::min(backlog_bytes_, frame_bytes));
   if (IsUnlimited()) return;
-  credit_bytes_ -= bytes;
-  busy_time_ += Seconds(bytes / bytes_per_second_);
+  bucket.credit_bytes -= bytes;
+  busy_time_ += Seconds(bytes / bucket.bytes_per_second);
 }
 
 Time RateLimiter::GetNextTransmitTime() const {
   if (backlog_bytes_ == 0) return kNever;
-  const double missing_bytes = std::min(backlog_bytes_, ConvertToBytes(kBatch)) - credit_bytes_;
-  if (IsUnlimited() || missing_bytes <= 0) return update_time_;
+  Bucket& bucket = *bucket_;
+  const std::lock_guard lock(bucket.mutex);
+  const double missing_bytes =
+      std::min(static_cast<double>(backlog_bytes_), bucket.ConvertToBytes(kBatch)) -
+      bucket.credit_bytes;
+  if (IsUnlimited() || missing_bytes <= 0) return bucket.update_time;
   // The extra nanosecond covers rounding errors in the credit.
-  return update_time_ + std::chrono::ceil<Duration>(Seconds(missing_bytes / bytes_per_second_)) +
+  return bucket.update_time +
+         std::chrono::ceil<Duration>(Seconds(missing_bytes / bucket.bytes_per_second)) +
          Duration(1);
 }
 
@@ -54,16 +71,20 @@ InterfaceCounters RateLimiter::GetCounters() const {
   return {transmitted_bytes_, std::chrono::round<Duration>(busy_time_)};
 }
 
-double RateLimiter::ConvertToBytes(Duration duration) const {
-  return bytes_per_second_ * Seconds(duration).count();
+void RateLimiter::SetBacklog(std::size_t byte_count) {
+  bucket_->backlog_bytes += byte_count - std::exchange(backlog_bytes_, byte_count);
 }
 
-void RateLimiter::AddCredit(Time now) {
-  if (now <= update_time_) return;
-  const double limit =
-      ConvertToBytes(kBurst) + std::min(backlog_bytes_, ConvertToBytes(kMaxCatchUp));
-  credit_bytes_ = std::min(limit, credit_bytes_ + ConvertToBytes(now - update_time_));
-  update_time_ = now;
+double RateLimiter::Bucket::ConvertToBytes(Duration duration) const {
+  return bytes_per_second * Seconds(duration).count();
+}
+
+void RateLimiter::Bucket::AddCredit(Time now) {
+  if (now <= update_time) return;
+  const double limit = ConvertToBytes(kBurst) +
+                       std::min(static_cast<double>(backlog_bytes), ConvertToBytes(kMaxCatchUp));
+  credit_bytes = std::min(limit, credit_bytes + ConvertToBytes(now - update_time));
+  update_time = now;
 }
 
 }  // namespace hulmesh

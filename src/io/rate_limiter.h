@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <cstddef>
+#include <memory>
+#include <mutex>
 
 #include "base/interface_counters.h"
 #include "base/types.h"
@@ -26,7 +28,12 @@ class RateLimiter {
   // A rate of 0 means unlimited.
   RateLimiter(double bytes_per_second, Time now);
 
-  [[nodiscard]] bool IsUnlimited() const { return bytes_per_second_ == 0; }
+  // Makes this limiter, which must be unused, draw on the rate and the credit of `other`. Each of
+  // them may then be used by a thread of its own. A short backlog needs less credit, and so goes
+  // first.
+  void ShareBucket(const RateLimiter& other) { bucket_ = other.bucket_; }
+
+  [[nodiscard]] bool IsUnlimited() const { return is_unlimited_; }
   // Requires a finite rate, before and after.
   void SetRate(double bytes_per_second, Time now);
 
@@ -41,13 +48,23 @@ class RateLimiter {
   [[nodiscard]] InterfaceCounters GetCounters() const;
 
  private:
-  [[nodiscard]] double ConvertToBytes(Duration duration) const;
-  void AddCredit(Time now);
+  struct Bucket {
+    [[nodiscard]] double ConvertToBytes(Duration duration) const;
+    void AddCredit(Time now);
 
-  double bytes_per_second_;
-  double credit_bytes_;  // Negative after a frame that exceeded its budget.
-  double backlog_bytes_ = 0;
-  Time update_time_;
+    std::mutex mutex;  // Guards the following.
+    double bytes_per_second = 0;
+    double credit_bytes = 0;        // Negative after a frame that exceeded its budget.
+    std::size_t backlog_bytes = 0;  // Of all its limiters.
+    Time update_time{};
+  };
+
+  // Requires the bucket's lock.
+  void SetBacklog(std::size_t byte_count);
+
+  bool is_unlimited_;
+  std::shared_ptr<Bucket> bucket_ = std::make_shared<Bucket>();
+  std::size_t backlog_bytes_ = 0;
   std::uint64_t transmitted_bytes_ = 0;
   std::chrono::duration<double> busy_time_{};
 };

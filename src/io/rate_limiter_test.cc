@@ -27,6 +27,16 @@ TEST(RateLimiterTest, IdleTimeEarnsOnlyTheBurst) {
   EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 10s), 4000U);
 }
 
+TEST(RateLimiterTest, LimitersWithOneBucketShareItsRateAndLetAShortBacklogGoFirst) {
+  RateLimiter first(kRate, 0s);
+  RateLimiter second(kRate, 0s);
+  second.ShareBucket(first);
+  EXPECT_EQ(SendAllowedBytes(first, kLargeBacklog, 10s), 4000U);
+  EXPECT_EQ(SendAllowedBytes(second, kLargeBacklog, 10s), 0U);
+  EXPECT_EQ(SendAllowedBytes(first, kLargeBacklog, 10s + 200us), 0U);
+  EXPECT_EQ(SendAllowedBytes(second, 100, 10s + 200us), 100U);
+}
+
 TEST(RateLimiterTest, LateProcessCatchesUpWithTheWire) {
   RateLimiter limiter(kRate, 0s);
   SendAllowedBytes(limiter, kLargeBacklog, 0s);

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <bit>
+#include <mutex>
+#include <set>
 
 #include "base/check.h"
 
@@ -40,6 +42,12 @@ void MapPart(std::uint8_t* address, std::size_t size, const FileDescriptor& memo
   }
 }
 
+void WakePeer(int socket) {
+  // If the socket is full, the peer has wake-ups to read. If it is closed, the next read says so.
+  const std::uint8_t byte = 0;
+  if (send(socket, &byte, 1, MSG_NOSIGNAL) < 0 && errno != EAGAIN) shutdown(socket, SHUT_RDWR);
+}
+
 }  // namespace
 
 // Positions count bytes, and never decrease.
@@ -53,6 +61,31 @@ struct SharedStream::Control {
   std::atomic<bool> is_writer_computing;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_position;
   std::atomic<bool> is_reader_busy;
+
+  // Gives the space before `position` back to the writer.
+  void SetReadPosition(std::uint64_t position, int socket) {
+    read_position = position;
+    if (is_writer_waiting && is_writer_waiting.exchange(false)) WakePeer(socket);
+  }
+};
+
+// What a stream shares with the owners of its retained input, which may outlive it.
+struct SharedStream::RetainedInput {
+  RetainedInput(std::shared_ptr<std::uint8_t> memory, Control& input_control, int stream_socket)
+      : mapping(std::move(memory)), control(input_control), socket(stream_socket) {}
+
+  // Requires the lock.
+  void PublishPosition() const {
+    if (socket < 0) return;
+    control.SetReadPosition(positions.empty() ? consumed_position : *positions.begin(), socket);
+  }
+
+  const std::shared_ptr<std::uint8_t> mapping;
+  Control& control;
+  std::mutex mutex;  // Guards the following, and `control.read_position`.
+  int socket;        // -1 once the stream is destroyed.
+  std::uint64_t consumed_position = 0;
+  std::multiset<std::uint64_t> positions;  // At which the retained inputs begin.
 };
 
 void SharedStream::Unmapper::operator()(std::uint8_t* address) const {
@@ -67,7 +100,7 @@ SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t
   void* address =
       mmap(nullptr, mapping_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) ThrowSystemError(errno, "reserve addresses for shared memory");
-  mapping_ = {static_cast<std::uint8_t*>(address), Unmapper{mapping_bytes}};
+  mapping_.reset(static_cast<std::uint8_t*>(address), Unmapper{mapping_bytes});
   MapPart(mapping_.get(), kControlBytes, memory, 0);
   std::uint8_t* const rings = mapping_.get() + kControlBytes;
   for (std::size_t part = 0; part < 4; ++part) {
@@ -79,6 +112,12 @@ SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t
   input_control_ = static_cast<Control*>(address) + (1 - output_index);
   output_ = rings + output_index * 2 * ring_bytes_;
   input_ = rings + (1 - output_index) * 2 * ring_bytes_;
+}
+
+SharedStream::~SharedStream() {
+  if (retained_input_ == nullptr) return;
+  const std::lock_guard lock(retained_input_->mutex);
+  retained_input_->socket = -1;
 }
 
 SharedStream SharedStream::Offer(int socket, std::size_t ring_bytes) {
@@ -152,7 +191,7 @@ bool SharedStream::Flush(bool has_more) {
     output_control_->start_position.store(start_position_, std::memory_order_relaxed);
     output_control_->write_position = write_position_;
     if (!output_control_->is_reader_busy && !output_control_->is_reader_busy.exchange(true))
-      WakePeer();
+      WakePeer(socket_);
   }
   return has_more && !GetSpace().empty();
 }
@@ -165,7 +204,9 @@ std::optional<std::size_t> SharedStream::Receive(const Consumer& consumer) {
   if (end < seen_position_ || begin > end || end - begin > ring_bytes_) return std::nullopt;
   const std::size_t new_byte_count = end - std::max(begin, std::exchange(seen_position_, end));
   const ByteView input(input_ + (begin & (ring_bytes_ - 1)), end - begin);
+  consumer_position_ = begin;
   std::size_t consumed_count = long_input_.empty() ? consumer(input) : 0;
+  consumer_position_.reset();
   if (!long_input_.empty() || (consumed_count == 0 && input.size() == ring_bytes_)) {
     long_input_.insert(long_input_.end(), input.begin(), input.end());
     const std::size_t count = consumer(long_input_);
@@ -177,10 +218,32 @@ std::optional<std::size_t> SharedStream::Receive(const Consumer& consumer) {
     }
   }
   read_position_ = begin + consumed_count;
-  input_control_->read_position = read_position_;
-  if (input_control_->is_writer_waiting && input_control_->is_writer_waiting.exchange(false))
-    WakePeer();
+  if (retained_input_ == nullptr) {
+    input_control_->SetReadPosition(read_position_, socket_);
+  } else {
+    const std::lock_guard lock(retained_input_->mutex);
+    retained_input_->consumed_position = read_position_;
+    retained_input_->PublishPosition();
+  }
+  consumer_owner_.reset();
   return new_byte_count;
+}
+
+std::shared_ptr<const void> SharedStream::RetainInput() {
+  if (!consumer_position_) return nullptr;
+  if (consumer_owner_ != nullptr) return consumer_owner_;
+  if (retained_input_ == nullptr) {
+    retained_input_ = std::make_shared<RetainedInput>(mapping_, *input_control_, socket_);
+  }
+  std::unique_lock lock(retained_input_->mutex);
+  const auto entry = retained_input_->positions.insert(*consumer_position_);
+  lock.unlock();
+  consumer_owner_ = {input_, [retained = retained_input_, entry](const void* /*input*/) {
+                       const std::lock_guard release_lock(retained->mutex);
+                       retained->positions.erase(entry);
+                       retained->PublishPosition();
+                     }};
+  return consumer_owner_;
 }
 
 bool SharedStream::HasInput() const { return input_control_->write_position != seen_position_; }
@@ -211,12 +274,6 @@ void SharedStream::SetComputing(bool is_computing) {
 
 bool SharedStream::IsPeerComputing() const {
   return input_control_->is_writer_computing.load(std::memory_order_relaxed);
-}
-
-void SharedStream::WakePeer() const {
-  // If the socket is full, the peer has wake-ups to read. If it is closed, the next read says so.
-  const std::uint8_t byte = 0;
-  if (send(socket_, &byte, 1, MSG_NOSIGNAL) < 0 && errno != EAGAIN) shutdown(socket_, SHUT_RDWR);
 }
 
 bool SharedStream::ReadWakeups(bool until_empty) const {

@@ -30,6 +30,11 @@ class SharedStream {
   // unless the peer has called Offer. Throws IoError.
   [[nodiscard]] static std::unique_ptr<SharedStream> Accept(int socket);
 
+  SharedStream(SharedStream&&) = default;
+  SharedStream& operator=(SharedStream&&) = delete;
+  // The socket must still be open if input has been retained.
+  ~SharedStream();
+
   // Returns the free part of the output ring. It is contiguous.
   [[nodiscard]] std::span<std::uint8_t> GetSpace();
   // Appends the first `byte_count` bytes of GetSpace to the output.
@@ -43,6 +48,10 @@ class SharedStream {
   // Passes the unconsumed input to `consumer`, and returns the number of new bytes. Returns
   // std::nullopt if the peer has written an invalid position.
   [[nodiscard]] std::optional<std::size_t> Receive(const Consumer& consumer);
+  // Within a consumer: returns an object that keeps its bytes valid, even beyond this stream's end,
+  // or nullptr if they are not in the ring. The peer cannot reuse their space, or that of later
+  // input, until the object is destroyed, which any thread may do.
+  [[nodiscard]] std::shared_ptr<const void> RetainInput();
   // Returns whether Receive has new bytes.
   [[nodiscard]] bool HasInput() const;
   // Has the peer wake this side for its next output, and returns true; or returns false if there is
@@ -65,14 +74,14 @@ class SharedStream {
     std::size_t byte_count;
     void operator()(std::uint8_t* address) const;
   };
+  struct RetainedInput;
 
   SharedStream(int socket, const FileDescriptor& memory, std::size_t ring_bytes,
                std::size_t output_index);
-  void WakePeer() const;
 
   int socket_;
   std::size_t ring_bytes_;
-  std::unique_ptr<std::uint8_t, Unmapper> mapping_;
+  std::shared_ptr<std::uint8_t> mapping_;
   Control* output_control_;
   Control* input_control_;
   std::uint8_t* output_;
@@ -84,7 +93,10 @@ class SharedStream {
   std::uint64_t peer_read_position_ = 0;  // As last seen.
   std::uint64_t read_position_ = 0;
   std::uint64_t seen_position_ = 0;  // The end of the input that Receive has passed on.
-  Bytes long_input_;                 // The start of a message that is longer than the ring.
+  std::shared_ptr<RetainedInput> retained_input_;   // Null until the first RetainInput.
+  std::optional<std::uint64_t> consumer_position_;  // Of the input that a consumer has in the ring.
+  std::shared_ptr<const void> consumer_owner_;      // Of that input, if it is retained.
+  Bytes long_input_;  // The start of a message that is longer than the ring.
 };
 
 }  // namespace hulmesh

@@ -62,6 +62,36 @@ TEST_F(SharedStreamTest, PassesWholeMessagesOfAnySizeWithoutLosingWakeups) {
   }
 }
 
+TEST_F(SharedStreamTest, KeepsRetainedInputFromTheWriterAndBeyondItsOwnEnd) {
+  constexpr std::size_t kPartBytes = SharedStream::kMinRingBytes / 2;
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  auto reader = SharedStream::Accept(sockets_[1].Get());
+  EXPECT_EQ(reader->RetainInput(), nullptr);
+  std::array<std::shared_ptr<const void>, 3> owners;
+  std::array<ByteView, 3> inputs;
+  const auto pass_part = [&](std::uint8_t index) {
+    ASSERT_EQ(writer.Write(Bytes(kPartBytes, index)), kPartBytes);
+    std::ignore = writer.Flush(/*has_more=*/false);
+    ASSERT_TRUE(reader->Receive([&](ByteView bytes) {
+      owners.at(index) = reader->RetainInput();
+      return (inputs.at(index) = bytes).size();
+    }));
+  };
+  pass_part(0);
+  pass_part(1);
+  EXPECT_FALSE(writer.Flush(/*has_more=*/true));
+  owners[1].reset();
+  EXPECT_TRUE(writer.GetSpace().empty());
+  EXPECT_EQ(std::ranges::count(inputs[0], 0), kPartBytes);
+  ASSERT_TRUE(writer.ReadWakeups(/*until_empty=*/true));
+  EXPECT_FALSE(writer.Flush(/*has_more=*/true));
+  std::jthread([&] { owners[0].reset(); }).join();
+  EXPECT_TRUE(WaitUntilReadable(0, 0));
+  pass_part(2);
+  reader.reset();
+  EXPECT_EQ(std::ranges::count(inputs[2], 2), kPartBytes);
+}
+
 TEST_F(SharedStreamTest, ReusesTheStartOfAnEmptyRingAndWakesOnlyAWaitingReader) {
   SharedStream writer = SharedStream::Offer(sockets_[0].Get());
   const auto reader = SharedStream::Accept(sockets_[1].Get());

@@ -13,14 +13,14 @@ constexpr int kMaxDemandRequestCount = 64;
 
 ClientGateway::ClientGateway(const ClusterState& state, ClientChannel& clients,
                              ControlPlane& control, JobService& jobs, Exchange& exchange,
-                             DataShard& shard, ResultStore& store, DemandRecorder& demand_recorder,
-                             DemandCollector& demand_collector)
+                             NodeShards& shards, ResultStore& store,
+                             DemandRecorder& demand_recorder, DemandCollector& demand_collector)
     : state_(state),
       clients_(clients),
       control_(control),
       jobs_(jobs),
       exchange_(exchange),
-      shard_(shard),
+      shards_(shards),
       store_(store),
       demand_recorder_(demand_recorder),
       demand_collector_(demand_collector) {}
@@ -97,11 +97,11 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case OutcomeQuery::kType:
       return jobs_.HandleOutcomeQuery(connection, Decode<OutcomeQuery>(body));
     case ExpertReply::kType:
-      return shard_.HandleExpertReply(connection, Decode<ExpertReply>(body));
+      return shards_.HandleExpertReply(connection, body);
     case ExpertsLoaded::kType:
       return exchange_.HandleExpertsLoaded(connection, Decode<ExpertsLoaded>(body));
     case ExpertCallsEnded::kType:
-      return shard_.HandleExpertCallsEnded(connection);
+      return shards_.HandleExpertCallsEnded(connection);
     case ResultsReceived::kType:
       return store_.MarkReceived(Decode<ResultsReceived>(body).step);
     case FetchRequest::kType:

@@ -4,7 +4,7 @@
 #include "control/jobs/job_service.h"
 #include "control/plane/control_plane.h"
 #include "control/rebalancer/demand_collector.h"
-#include "dataplane/shard/data_shard.h"
+#include "node/node_shards.h"
 #include "storage/replication/result_store.h"
 
 namespace hulmesh {
@@ -14,7 +14,7 @@ class ClientGateway {
  public:
   // The references must outlive the gateway.
   ClientGateway(const ClusterState& state, ClientChannel& clients, ControlPlane& control,
-                JobService& jobs, Exchange& exchange, DataShard& shard, ResultStore& store,
+                JobService& jobs, Exchange& exchange, NodeShards& shards, ResultStore& store,
                 DemandRecorder& demand_recorder, DemandCollector& demand_collector);
 
   // Has the contract of Node::HandleClientBytes.
@@ -22,6 +22,8 @@ class ClientGateway {
   // Returns whether any message but an ExpertReply has arrived since the previous call.
   [[nodiscard]] bool TakeControlFlag() { return std::exchange(has_control_input_, false); }
   void HandleClosed(ConnectionId connection);
+  // Sends `error` and closes the connection.
+  void RefuseConnection(ConnectionId connection, const FatalError& error);
   // Tells all parts about the connections that the sessions have closed.
   void ReleaseClosedConnections();
 
@@ -30,7 +32,6 @@ class ClientGateway {
   void HandleMessage(ConnectionId connection, const ClientMessageView& message);
   void HandleSubmit(const CallTracker::Caller& caller, Submit submit);
   void HandleDemandRequest(ConnectionId connection, const DemandRequest& request);
-  void RefuseConnection(ConnectionId connection, const FatalError& error);
   template <typename Message>
   void ForwardToRoot(ConnectionId connection, ByteView body);
 
@@ -39,7 +40,7 @@ class ClientGateway {
   ControlPlane& control_;
   JobService& jobs_;
   Exchange& exchange_;
-  DataShard& shard_;
+  NodeShards& shards_;
   ResultStore& store_;
   DemandRecorder& demand_recorder_;
   DemandCollector& demand_collector_;

@@ -10,6 +10,7 @@ void UpdateRoutedPlacement(NodeComponents& node) {
   if (std::exchange(node.routed_placement_version, current.version) != current.version) {
     node.environment.LogPlacement(current.version, *current.placement, node.now);
     node.router->SetPlacement(current.placement);
+    node.shards.BroadcastInput(plane_input::SetPlacement{current.placement});
   }
 }
 
@@ -31,16 +32,16 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
       store(OpenResultStore(config, options.machine, options.incarnation, disk, state.registry,
                             control, storage_adapter)),
       memory(std::bind_front(&NodeEnvironment::GetAvailableMemory, &environment), options.machine),
-      shard({config, options.machine, 0, *router, transport, memory, shard_adapter, now}),
-      shard_channel(shard, now, options.max_shard_delay, options.incarnation),
-      exchange({config, options.machine, state.registry, ShardSet({&shard_channel}), *store, memory,
-                std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
+      shards({config, options.machine, 0, *router, transport, memory, shard_adapter, now},
+             std::bind_front(&NodeEnvironment::RetainClientBytes, &environment)),
+      exchange({config, options.machine, state.registry, ShardSet(shards.ListChannels()), *store,
+                memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()), now),
       demand_recorder(config, options.machine),
       demand_collector(state, transport, demand_recorder),
       rebalancer(state, demand_collector, rebalancer_adapter),
-      gateway(state, clients, control, jobs, exchange, shard, *store, demand_recorder,
+      gateway(state, clients, control, jobs, exchange, shards, *store, demand_recorder,
               demand_collector) {
   control.SetCheckpoint(store->LoadCheckpoint());
   UpdateRoutedPlacement(*this);
@@ -82,10 +83,15 @@ void ControlAdapter::HandleEpochEnd() {
 
 void ControlAdapter::HandleEpochBegin() {
   const ClusterState& state = node_.state;
+  const TreePosition position{state.parent_port, state.child_ports};
+  if (node_.shards.HasPlanes()) {
+    node_.shards.BroadcastInput(
+        plane_input::BeginEpoch{state.record, state.is_member, state.view, position});
+  }
   node_.demand_collector.HandleEpochBegin();
   node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
-  node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
+  node_.router->BeginEpoch(state.view, position);
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
   node_.exchange.SetLinks({state.link_losses});
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
@@ -95,6 +101,7 @@ void ControlAdapter::HandleEpochBegin() {
 void ControlAdapter::HandleViewChanged() {
   const ClusterState& state = node_.state;
   node_.router->SetView(state.view);
+  if (node_.shards.HasPlanes()) node_.shards.BroadcastInput(plane_input::SetView{state.view});
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
   node_.exchange.SetLinks({state.link_losses});
 }
@@ -147,7 +154,8 @@ void ControlAdapter::AddStatus(ClusterStatus& status) const {
     status.placement_wait = node_.control.FindPlacementWait();
     node_.placement_monitor.AddStatus(node_.now, status);
   }
-  const std::vector<float> weights = node_.router->GetLinkWeights();
+  std::vector<float> weights = node_.shards.GetLinkWeights();
+  if (weights.empty()) weights = node_.router->GetLinkWeights();
   for (LinkStatus& link : status.links) link.weight = weights.at(link.link);
 }
 

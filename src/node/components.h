@@ -4,7 +4,6 @@
 
 #include "control/rebalancer/placement_monitor.h"
 #include "control/rebalancer/rebalancer.h"
-#include "dataplane/shard/local_shard_channel.h"
 #include "node/client_gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -128,8 +127,7 @@ struct NodeComponents {
   ControlPlane control;
   std::unique_ptr<ResultStore> store;
   MemoryAdmission memory;
-  DataShard shard;
-  LocalShardChannel shard_channel;
+  NodeShards shards;
   Exchange exchange;
   JobService jobs;
   DemandRecorder demand_recorder;

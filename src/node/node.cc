@@ -3,13 +3,12 @@
 #include <utility>
 
 #include "node/components.h"
+#include "node/router_polling.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
-// Tokens also change what the other parts observe, such as loads and free space.
-constexpr Duration kMaxBusyPollInterval = std::chrono::milliseconds(20);
 
 bool IsNeighborOnOtherHost(const ClusterState& state, Port port) {
   const std::vector<std::uint16_t>& hosts = state.config.host_indexes;
@@ -61,6 +60,7 @@ void Node::CloseLink(Port port) {
   parts_->has_control_input = true;
   parts_->monitor.HandleLinkDown(port);
   parts_->transport.HandleLinkDown(port);
+  parts_->shards.BroadcastInput(plane_input::SetLinkSession{port, 0});
 }
 
 void Node::ResetLink(Port port, LogLevel level, std::string_view reason) {
@@ -75,6 +75,7 @@ void Node::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   CloseLink(port);
   parts_->monitor.HandleLinkUp(port, session, now);
   parts_->transport.HandleLinkUp(port);
+  parts_->shards.BroadcastInput(plane_input::SetLinkSession{port, session});
   parts_->control.HandleLinkUp(port);
   due_mtu_probes_.set(port);
 }
@@ -119,10 +120,67 @@ void Node::SetCacheBypass(Port port, bool bypasses_cache) {
 void Node::SendPadding(Port port, std::size_t size) { parts_->transport.SendPadding(port, size); }
 
 void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters) {
+  interfaces_[port] = counters;
+  UpdateLinkCapacity(port);
+}
+
+void Node::UpdateLinkCapacity(Port port) {
   LinkMonitor& monitor = parts_->monitor;
   const float capacity = monitor.GetCapacity(port);
-  monitor.RecordCounters(port, counters);
+  monitor.RecordCounters(port, parts_->shards.AddInterfaceCounters(port, interfaces_[port]));
   if (monitor.GetCapacity(port) != capacity) poll_time_ = control_deadline_ = parts_->now;
+}
+
+std::vector<PlaneInput> Node::TakePlaneInput(int shard_index) {
+  return parts_->shards.TakeInput(shard_index);
+}
+
+MemoryAdmission& Node::GetMemoryAdmission() { return parts_->memory; }
+
+void Node::HandlePlaneOutput(int shard_index, PlaneOutput output, Time now) {
+  parts_->now = now;
+  std::visit([&](auto& content) { HandleOutput(shard_index, std::move(content)); }, output);
+}
+
+void Node::HandleOutput(int shard_index, ShardEvent event) {
+  parts_->has_control_input = true;
+  parts_->shards.AddEvent(shard_index, std::move(event));
+}
+
+void Node::HandleOutput(int /*shard_index*/, const plane_output::ClientMessages& output) {
+  parts_->clients.SendToClient(output.connection, output.messages);
+}
+
+void Node::HandleOutput(int /*shard_index*/, const plane_output::ClientRefused& output) {
+  if (parts_->jobs.GetSessions().IsOpen(output.connection))
+    parts_->gateway.RefuseConnection(output.connection, {output.reason, false});
+}
+
+// A path of an earlier epoch may have a link that is down, which would lose the backup.
+void Node::HandleOutput(int /*shard_index*/, plane_output::EncodedResult output) {
+  if (!parts_->exchange.IsStoring(output.source)) return;
+  output.row.bytes = output.row_bytes;
+  if (output.epoch != parts_->transport.GetEpoch()) output.paths = {};
+  parts_->store->AppendStoredRow(output.source.call, output.row, output.paths);
+}
+
+void Node::HandleOutput(int shard_index, const plane_output::LinkFailed& output) {
+  if (parts_->monitor.GetSession(output.port) != output.session) return;
+  ResetLink(output.port, output.level, fmt::format("in shard {}, {}", shard_index, output.reason));
+}
+
+void Node::HandleOutput(int /*shard_index*/, const plane_output::LinkStalled& output) {
+  if (output.session != 0 && parts_->monitor.GetSession(output.port) == output.session)
+    HandleLinkStalled(output.port, parts_->now);
+}
+
+void Node::HandleOutput(int shard_index, plane_output::Counters counters) {
+  parts_->shards.SetCounters(shard_index, std::move(counters));
+  for (Port port = 0; port < kPortCount; ++port) UpdateLinkCapacity(port);
+}
+
+void Node::HandleOutput(int shard_index, const plane_output::ClientCheckRequested& output) {
+  parts_->shards.SendInput(shard_index, plane_input::ClientsChecked{output.number});
 }
 
 std::size_t Node::HandleClientBytes(ConnectionId connection, ByteView bytes, Time now) {
@@ -197,24 +255,6 @@ void Node::PollLinks() {
   }
 }
 
-Time Node::PollRouter() {
-  if (!parts_->state.is_member) return kNever;
-  std::array<LinkUsage, kPortCount> links;
-  for (Port port = 0; port < kPortCount; ++port) {
-    const LinkByteCounts& counts = parts_->transport.GetByteCounts(port);
-    links[port] = {
-        counts.control_bytes + counts.dispatch_bytes + counts.combine_bytes + counts.storage_bytes,
-        GetQueuedBytes(port)};
-  }
-  const Time deadline = parts_->router->Poll(parts_->now, links);
-  for (RouterMessage& message : parts_->router->TakeMessages()) {
-    message.content.insert(message.content.begin(),
-                           static_cast<std::uint8_t>(ControlMessageType::kRouting));
-    parts_->transport.SendAdvisoryMessage(message.port, message.content);
-  }
-  return deadline;
-}
-
 // Most rounds of a small step only pass tokens on. Every other part would be cold, and find nothing
 // to do. Measurements: journal/small-step-scheduling.md.
 bool Node::PollOnlyShard() {
@@ -225,9 +265,9 @@ bool Node::PollOnlyShard() {
   for (Port port = 0; port < kPortCount && !has_tokens; ++port)
     has_tokens = GetQueuedBytes(port) > 0;
   if (!has_tokens) return false;
-  parts.shard_channel.Poll();
-  poll_time_ = std::max(parts.now, std::min(deadline, parts.shard_channel.GetNextDeadline()));
-  return !parts.shard_channel.HasUrgentEvents();
+  parts.shards.Poll();
+  poll_time_ = std::max(parts.now, std::min(deadline, parts.shards.GetNextDeadline()));
+  return !parts.shards.HasUrgentEvents();
 }
 
 void Node::Poll(Time now) {
@@ -241,8 +281,8 @@ void Node::Poll(Time now) {
     parts.transport.DeliverLocalMessages();
     parts.jobs.Poll(scheduling_allowance);         // Starts the sources of new calls.
     parts.exchange.Poll(parts.state.IsServing());  // Gives them to the shard.
-    parts.shard_channel.Poll();
-    if (parts.shard_channel.HasUrgentEvents()) parts.exchange.Poll(parts.state.IsServing());
+    parts.shards.Poll();
+    if (parts.shards.HasUrgentEvents()) parts.exchange.Poll(parts.state.IsServing());
     parts.store->Poll(now);
     parts.jobs.Poll(scheduling_allowance);  // Reports the finished ones.
     parts.gateway.ReleaseClosedConnections();
@@ -251,7 +291,8 @@ void Node::Poll(Time now) {
     parts.placement_monitor.Poll(now);
     parts.jobs.SendMessages();
   } while (parts.transport.HasLocalMessages());
-  const Time router_deadline = PollRouter();
+  const Time router_deadline =
+      parts.state.is_member ? PollRouter(*parts.router, parts.transport, now) : kNever;
   parts.has_control_input = false;
   control_poll_time_ = now;
   control_deadline_ = std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
@@ -259,13 +300,13 @@ void Node::Poll(Time now) {
                                 parts.jobs.GetNextDeadline(), parts.rebalancer.GetNextDeadline(),
                                 parts.placement_monitor.GetNextDeadline(), router_deadline,
                                 parts.exchange.NeedsPoll() ? now : kNever});
-  poll_time_ = std::max(now, std::min(control_deadline_, parts.shard_channel.GetNextDeadline()));
+  poll_time_ = std::max(now, std::min(control_deadline_, parts.shards.GetNextDeadline()));
 }
 
-StepProgress Node::GetStepProgress() const { return parts_->shard.GetProgress(); }
+StepProgress Node::GetStepProgress() const { return parts_->shards.GetProgress(); }
 
 bool Node::HasStepInFlight() const {
-  return parts_->exchange.HasActiveSource() || parts_->shard.HasStepInFlight();
+  return parts_->exchange.HasActiveSource() || parts_->shards.HasStepInFlight();
 }
 
 std::uint64_t Node::GetSentStepBytes() const {
@@ -295,7 +336,7 @@ NodeStatus Node::GetStatus() const {
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
           .decided_step_count = GetDecidedStepCount(),
-          .open_token_count = parts_->shard.GetOpenTokenCount(),
+          .open_token_count = parts_->shards.GetOpenTokenCount(),
           .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt};
 }
 

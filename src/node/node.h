@@ -11,9 +11,9 @@
 #include "base/types.h"
 #include "control/commit/log_limits.h"
 #include "dataplane/api/step_progress.h"
-#include "dataplane/transport/frame.h"
-#include "dataplane/transport/link_counters.h"
+#include "dataplane/transport/link_endpoint.h"
 #include "dataplane/transport/link_monitor.h"
+#include "node/plane_messages.h"
 #include "protocol/admin_message.h"
 #include "protocol/cluster_status.h"
 #include "protocol/log_entries.h"
@@ -32,6 +32,11 @@ class NodeEnvironment {
   virtual void SendToClient(ConnectionId connection, ByteView bytes) = 0;
   // Returns the connection's output that waits in this process. By default there is none.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId /*connection*/) const { return 0; }
+  // Within HandleClientBytes: returns an object that keeps those bytes valid, and that any thread
+  // may destroy, or nullptr if they must be copied. The client may have to wait until then.
+  [[nodiscard]] virtual std::shared_ptr<const void> RetainClientBytes(ConnectionId /*connection*/) {
+    return nullptr;
+  }
   // As in ClientChannel.
   [[nodiscard]] virtual bool IsClientRunnable(ConnectionId /*connection*/) const { return false; }
   // Closes the connection after its output is written. HandleClientClosed is not called.
@@ -47,7 +52,8 @@ class NodeEnvironment {
   virtual void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                                  ByteView message) = 0;
   virtual void SendDirectResponse(std::uint64_t request_id, ByteView message) = 0;
-  // Returns the bytes that this process can still allocate and use.
+  // Returns the bytes that this process can still allocate and use. The planes' threads call it
+  // too.
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
   // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
   // configuration must outlive this one. By default it runs at once, which is deterministic.
@@ -65,8 +71,6 @@ struct NodeOptions {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
   LogLimits log_limits;
-  // For the simulator: the longest delay of a message between the control plane and a shard.
-  Duration max_shard_delay{};
 };
 
 struct NodeStatus {
@@ -86,41 +90,42 @@ struct NodeComponents;
 // repeats: deliver inputs, call Poll, drain the links with FillFrame, wait for input or for
 // GetNextDeadline. Bad input from a link or a client closes that connection. An exception from any
 // method means that the machine must stop: its disk failed, or etcd contradicts its history.
-// Not thread-safe.
-class Node {
+// With several data threads, the driver also runs a ShardPlane for each. Not thread-safe.
+class Node final : public LinkEndpoint {
  public:
+  // Tokens also change what the other parts observe, such as loads and free space.
+  static constexpr Duration kMaxBusyPollInterval = std::chrono::milliseconds(20);
+
   // The references must outlive the node.
   Node(const ClusterConfig& config, const NodeOptions& options, NodeEnvironment& environment,
        Disk& disk, Time now);
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
-  ~Node();
+  ~Node() override;
 
   // Takes the address of each machine's host: before any input, and after each change. A cluster
   // of one host needs no call.
   void SetHostAddresses(std::vector<HostAddress> addresses, Time now);
 
-  // A connection has completed a two-way handshake. Both ends pass the same nonzero `session`,
-  // which differs from that of earlier connections. A link delivers bytes in order.
+  // The port's connections, of this node and of all its planes, have completed two-way handshakes.
+  // Both ends pass the same nonzero `session`, which differs from that of earlier connections. Each
+  // connection delivers bytes in order.
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
-  void HandleLinkDown(Port port, Time now);
-  // The link's connection is open, but has delivered next to nothing for seconds.
-  void HandleLinkStalled(Port port, Time now);
-  // Consumes the whole frames at the start of `bytes` and returns their size. The driver passes the
-  // rest again with the next bytes; it is smaller than kMaxFrameBytes.
-  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
-  // Returns the bytes that wait for the link; 0 means that FillFrame would produce nothing.
-  [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
-  // Returns one frame, valid until any node is called on this thread, or none for an empty queue.
-  // The frame holds at least one record and exceeds `budget_bytes` by at most one record.
-  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now);
-  // Says whether the link's next frames will be sent without a copy. Their bytes are then queued
-  // outside this processor's cache. Affects only speed.
-  void SetCacheBypass(Port port, bool bypasses_cache);
-  // Queues a record of `size` bytes that the neighbor ignores, to measure the link.
-  void SendPadding(Port port, std::size_t size);
-  // Reports the interface's counters after a transmission. Not called for unlimited links.
-  void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
+  void HandleLinkDown(Port port, Time now) override;
+  void HandleLinkStalled(Port port, Time now) override;
+  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) override;
+  [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override;
+  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now) override;
+  void SetCacheBypass(Port port, bool bypasses_cache) override;
+  void SendPadding(Port port, std::size_t size) override;
+  void HandleInterfaceCounters(Port port, const InterfaceCounters& counters) override;
+  [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const override;
+
+  // Any call may add input for the planes.
+  [[nodiscard]] std::vector<PlaneInput> TakePlaneInput(int shard_index);
+  // The clients' input that is ready by now must follow before the next Poll and TakePlaneInput.
+  void HandlePlaneOutput(int shard_index, PlaneOutput output, Time now);
+  [[nodiscard]] MemoryAdmission& GetMemoryAdmission();
 
   // Like HandleLinkBytes. The first call with a new `connection` opens the connection.
   [[nodiscard]] std::size_t HandleClientBytes(ConnectionId connection, ByteView bytes, Time now);
@@ -154,7 +159,6 @@ class Node {
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const;
 
   [[nodiscard]] NodeStatus GetStatus() const;
-  [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
   // The driver records heartbeats that bypass the links, and its own scheduling delays, in it.
   [[nodiscard]] LinkMonitor& GetLinkMonitor();
   [[nodiscard]] const LinkMonitor& GetLinkMonitor() const;
@@ -165,15 +169,23 @@ class Node {
   // Returns false if the other parts must be polled too.
   [[nodiscard]] bool PollOnlyShard();
   void PollLinks();
-  // Returns the router's next deadline.
-  Time PollRouter();
+  void UpdateLinkCapacity(Port port);
+  void HandleOutput(int shard_index, ShardEvent event);
+  void HandleOutput(int shard_index, const plane_output::ClientMessages& output);
+  void HandleOutput(int shard_index, const plane_output::ClientRefused& output);
+  void HandleOutput(int shard_index, plane_output::EncodedResult output);
+  void HandleOutput(int shard_index, const plane_output::LinkFailed& output);
+  void HandleOutput(int shard_index, const plane_output::LinkStalled& output);
+  void HandleOutput(int shard_index, plane_output::Counters counters);
+  void HandleOutput(int shard_index, const plane_output::ClientCheckRequested& output);
 
   std::unique_ptr<NodeComponents> parts_;
   Time poll_time_;
   Time control_deadline_{};  // The latest time to poll the parts other than the shard.
   Time control_poll_time_{};
-  std::bitset<kPortCount> due_mtu_probes_;          // The link's next heartbeat is one.
-  std::array<Time, kPortCount> mtu_probe_times_{};  // Of the latest ones.
+  std::bitset<kPortCount> due_mtu_probes_;                  // The link's next heartbeat is one.
+  std::array<Time, kPortCount> mtu_probe_times_{};          // Of the latest ones.
+  std::array<InterfaceCounters, kPortCount> interfaces_{};  // Without the planes.
   Epoch polled_epoch_ = 0;
   MachineSet polled_members_;
 };

@@ -51,6 +51,9 @@ class ClientServer {
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes);
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
+  [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) {
+    return clients_.at(client).socket.RetainInput();
+  }
   [[nodiscard]] bool IsClientRunnable(ConnectionId client) const;
   void CloseClient(ConnectionId client);
 

@@ -22,7 +22,10 @@ class ClientSocket {
   }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
-  // These four are as in SharedStream.
+  // These five are as in SharedStream.
+  [[nodiscard]] std::shared_ptr<const void> RetainInput() {
+    return shared_ ? shared_->RetainInput() : nullptr;
+  }
   [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
   [[nodiscard]] bool IsPeerComputing() const { return shared_ && shared_->IsPeerComputing(); }

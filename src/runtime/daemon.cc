@@ -11,6 +11,7 @@
 #include "io/clock.h"
 #include "io/memory_usage.h"
 #include "io/yielding_poller.h"
+#include "net/link/link_fault.h"
 #include "net/link/link_set.h"
 #include "node/node.h"
 #include "operations/etcd/deployment_watcher.h"
@@ -18,6 +19,7 @@
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
 #include "runtime/client_server.h"
+#include "runtime/data_thread.h"
 #include "runtime/file_disk.h"
 #include "runtime/memory_trimmer.h"
 #include "runtime/polling_policy.h"
@@ -48,7 +50,7 @@ bool IsShortOfCpus(const ClusterConfig& config, const Deployment& deployment) {
   return node_count < config.GetMachineCount() && GetAvailableCpuCount() <= 2 * node_count;
 }
 
-// Connects a Node to sockets, files, etcd and the clock, on one thread.
+// Connects a Node to sockets, files, etcd and the clock, on one thread, and to its data threads.
 class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
   Daemon(const StateDirectory& state_directory, MachineId machine)
@@ -68,9 +70,12 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         batching_(config_.link_bytes_per_second, config_.emulates_links,
                   std::max<int>(poller_.GetLayout().nodes_per_cpu,
                                 is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
-        polling_(poller_.GetLayout().nodes_per_cpu, is_short_of_cpus_),
+        polling_(poller_.GetLayout().nodes_per_cpu,
+                 is_short_of_cpus_ || config_.GetPlaneCount() > 0),
         node_(config_, options_, *this, disk_, ReadClock()) {
-    links_.LoadFaults();
+    for (int index = 0; index < config_.GetPlaneCount(); ++index)
+      data_threads_.emplace_back(config_, machine, index, node_, links_);
+    LoadFaults();
     SetHostAddresses(deployment_);
   }
 
@@ -83,10 +88,12 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     poll_time_ = ReadClock();
     links_.ReportSchedulingDelay(poll_time_);
     node_.Poll(poll_time_);
+    SendPlaneInput();
     // The root's own client can return while the outcome goes down the spanning tree.
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);
     link_bytes += links_.Transmit(poll_set_);
     clients_.Flush(poll_set_);
+    SendPlaneInput();
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     links_.FinishRound(link_bytes, next_round_time_ - start);
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
@@ -103,6 +110,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const override {
     return clients_.GetUnreadBytes(client);
+  }
+  [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) override {
+    return clients_.RetainClientBytes(client);
   }
   [[nodiscard]] bool IsClientRunnable(ConnectionId client) const override {
     return clients_.IsClientRunnable(client);
@@ -156,6 +166,25 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     SetHostAddresses(*deployment);
   }
 
+  // Applies the saved faults of the emulated wires, if the cluster allows faults.
+  void LoadFaults() {
+    if (!config_.allow_faults) return;
+    LinkFractions fractions;
+    for (Port port = 0; port < kPortCount; ++port)
+      fractions[port] = LoadLinkFraction(state_directory_, options_.machine, port);
+    for (DataThread& thread : data_threads_)
+      thread.RunTask([&](PlaneLinks& links) { links.SetFractions(fractions); });
+    links_.SetFractions(fractions);
+  }
+
+  void SendPlaneInput() {
+    for (PlaneConnection& connection : links_.TakePlaneConnections()) {
+      DataThread& thread = data_threads_[connection.shard_index];
+      thread.SendConnection(std::move(connection));
+    }
+    for (DataThread& thread : data_threads_) thread.SendInput(poll_time_);
+  }
+
   void SetHostAddresses(const Deployment& deployment) {
     if (deployment.host_ips.size() == 1) return;
     std::vector<HostAddress> addresses;
@@ -170,6 +199,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.AddTo(poll_set_, is_periodic_);
     clients_.AddTo(poll_set_);
     admin_.AddTo(poll_set_);
+    for (const DataThread& thread : data_threads_) thread.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
     poll_set_.Add(disk_.GetCompletionDescriptor());
   }
@@ -216,6 +246,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   // Returns the bytes received on links.
   std::size_t DeliverInput() {
+    for (DataThread& thread : data_threads_) thread.DeliverOutput(poll_set_);
     // A resumed worker's heartbeat must precede the tokens that would otherwise be refused.
     has_client_backlog_ = clients_.Receive(poll_set_, *this);
     const std::size_t link_bytes = links_.Receive(poll_set_);
@@ -233,11 +264,14 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
 
   NodeReport HandleAdminRequest(const AdminRequest& request) {
-    if (request.command == AdminCommand::kReloadLinkFaults) links_.LoadFaults();
+    if (request.command == AdminCommand::kReloadLinkFaults) LoadFaults();
     if (request.command == AdminCommand::kMeasureLinks) links_.StartMeasurement(request.duration);
-    return {.incarnation = options_.incarnation,
-            .status = node_.GetStatus(),
-            .ports = links_.MakeReports()};
+    NodeReport report{.incarnation = options_.incarnation,
+                      .status = node_.GetStatus(),
+                      .ports = links_.MakeReports()};
+    for (DataThread& thread : data_threads_)
+      thread.RunTask([&](const PlaneLinks& links) { links.AddToReports(report.ports); });
+    return report;
   }
 
   MemoryTrimmer trimmer_;  // First, because other members start threads.
@@ -261,7 +295,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   Time poll_time_{};
   Time next_round_time_{};
   std::jthread background_thread_;
-  Node node_;  // Last, because its constructor may use the environment.
+  Node node_;  // After these, because its constructor may use the environment.
+  std::deque<DataThread> data_threads_;
 };
 
 }  // namespace

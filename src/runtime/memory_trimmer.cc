@@ -16,7 +16,8 @@ constexpr std::size_t kBusyRoundBytes = 16 << 10;
 }  // namespace
 
 // By default malloc would unmap a step's buffers and fault them in again in the next step.
-MemoryTrimmer::MemoryTrimmer() {
+MemoryTrimmer::MemoryTrimmer(Scope scope) : scope_(scope) {
+  if (scope == Scope::kThread) return;
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
@@ -35,7 +36,7 @@ void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now) {
     ChunkPool::ReleaseUnusedMemory();  // All free chunks are now unused since the previous call.
     idle_trim_time_ = kNever;
   }
-  malloc_trim(0);
+  if (scope_ == Scope::kProcess) malloc_trim(0);
   busy_trim_time_ = kNever;
 }
 

@@ -140,6 +140,8 @@ void ValidateClusterConfig(const ClusterConfig& config) {
   Require(config.min_replica_count >= 1 && config.min_replica_count <= domain_count,
           "--min-replicas={} is outside [1, {}], the number of {}", config.min_replica_count,
           domain_count, GetFailureDomainName(config));
+  Require(config.data_thread_count >= 1 && config.data_thread_count <= kMaxDataThreadCount,
+          "--data-threads={} is outside [1, {}]", config.data_thread_count, kMaxDataThreadCount);
   if (config.rebalance_slot_count != 0)
     ValidateSlotCount("--rebalance-slots", config.rebalance_slot_count, config);
   static_cast<void>(config.MakePlacement());
@@ -183,6 +185,7 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"compression", config.compresses_rows},
       {"rebalance_slot_count", config.rebalance_slot_count},
       {"min_replica_count", config.min_replica_count},
+      {"data_thread_count", config.data_thread_count},
       {"host_indexes", config.host_indexes},
       {"rack_indexes", config.rack_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
@@ -217,6 +220,7 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     config.compresses_rows = json.value("compression", true);
     config.rebalance_slot_count = json.value("rebalance_slot_count", 0);
     config.min_replica_count = json.value("min_replica_count", 1);
+    config.data_thread_count = json.value("data_thread_count", 1);
     json.at("host_indexes").get_to(config.host_indexes);
     config.rack_indexes = json.value("rack_indexes", config.rack_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});

@@ -16,6 +16,7 @@ inline constexpr int kEtcdMemberCount = 3;
 inline constexpr int kMaxWindow = 1024;
 inline constexpr int kDefaultWindow = 128;
 inline constexpr int kDefaultRetainedStepCount = 8;
+inline constexpr int kMaxDataThreadCount = 32;
 
 enum class Policy : std::uint8_t { kAdaptive, kStaticTree, kEcmp, kDimensionOrder };
 enum class ExpertMode : std::uint8_t { kBuiltin, kClient };
@@ -45,6 +46,7 @@ struct ClusterConfig {
   bool compresses_rows = true;   // Without loss, on links and on disks.
   int rebalance_slot_count = 0;  // Per layer, for the rebalancer. 0 turns it off.
   int min_replica_count = 1;     // Of each expert, in distinct failure domains.
+  int data_thread_count = 1;     // Shards of a machine. A single one runs on the node's thread.
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
   // Per machine: the index of its host's rack. Empty unless the host file names several racks.
@@ -53,6 +55,8 @@ struct ClusterConfig {
   Bytes static_link_prices;
 
   [[nodiscard]] int GetMachineCount() const { return topology.GetMachineCount(); }
+  // Returns the number of shards with a thread, and a connection on each port, of their own.
+  [[nodiscard]] int GetPlaneCount() const { return data_thread_count > 1 ? data_thread_count : 0; }
   // Returns, per machine, the largest unit that fails as a whole: its rack, or else its host. Empty
   // if there is only one host.
   [[nodiscard]] const std::vector<std::uint16_t>& GetFailureDomains() const {

@@ -55,6 +55,16 @@ STAGES: dict[str, dict[str, str]] = {
         f"--kinds {REBALANCING_KINDS}",
         "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
     },
+    "threads": {
+        "threads": "--data-threads 3 --torus 3x2x2 --hidden 1024 --tokens 64 --link-rate 50Mbit "
+        "--window 2",
+        "threads_two_call": "--data-threads 2 --torus 3x2x2 --expert-api two_call --clients 2",
+        "threads_jobs": f"--data-threads 2 --torus 3x2x2 {STREAMING_FLAGS} --clients 3 --workers 4 "
+        f"--kinds {JOB_KINDS}",
+        "threads_hosts": f"--data-threads 3 --torus 3x2x2 --hosts 3 {STREAMING_FLAGS} --workers 1 "
+        f"--model-id model --window 4 --pipelined --kinds {MACHINE_FAULTS} {PROCESS_FAULTS} "
+        "cut_link slow_link split",
+    },
     "hosts": {
         "one_host": "--torus 3x2x2 --clients 2 --window 4 --pipelined "
         "--kinds power_loss full_host full_disks crash",

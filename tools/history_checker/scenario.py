@@ -53,6 +53,7 @@ class Scenario(ClientSettings):
     link_rate: str = "5Mbit"
     replicas: int = 1
     rebalance_slots: int = 0
+    data_threads: int = 1
     no_fsync: bool = False
     episodes: int = 1000
     kinds: list[str] = field(default_factory=lambda: list(UNPRIVILEGED_KINDS))
@@ -61,7 +62,7 @@ class Scenario(ClientSettings):
         names = "torus experts top_k hidden layers dispatch_dtype link_rate replicas"
         flags = [
             f"--{name.replace('_', '-')}={getattr(self, name)}"
-            for name in [*names.split(), "retain_steps", "rebalance_slots"]
+            for name in [*names.split(), "retain_steps", "rebalance_slots", "data_threads"]
         ]
         flags += ["--no-fsync"] if self.no_fsync else []
         expert_mode = "builtin" if self.expert_api == "builtin" else "client"

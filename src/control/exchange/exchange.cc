@@ -120,11 +120,14 @@ void Exchange::HandleConnectionClosed(ConnectionId connection) {
   for (auto& [call, source] : sources_) source.HandleConnectionClosed(connection);
 }
 
+bool Exchange::IsStoring(const SourceId& id) const {
+  const auto found = sources_.find(id.call);
+  return found != sources_.end() && found->second.GetId() == id && found->second.IsStoring();
+}
+
 void Exchange::StoreResult(const SourceId& id, const TokenResult& result,
                            const BackupPaths& paths) {
-  const SourceTracker* source = FindSource(id.call);
-  if (source != nullptr && source->GetId() == id && source->IsStoring())
-    context_.store.AppendResult(id.call, result, paths);
+  if (IsStoring(id)) context_.store.AppendResult(id.call, result, paths);
 }
 
 SourceState Exchange::GetSourceState(const CallId& call) const {

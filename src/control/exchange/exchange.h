@@ -53,6 +53,8 @@ class Exchange {
   // A source that has all its rows goes on without its connection. The experts of a two-call
   // source become unavailable, so its rank should be lost in calls that have not passed a barrier.
   void HandleConnectionClosed(ConnectionId connection);
+  // Returns whether the store takes results of this source.
+  [[nodiscard]] bool IsStoring(const SourceId& id) const;
   // Has the contract of ShardEnvironment::StoreResult.
   void StoreResult(const SourceId& id, const TokenResult& result, const BackupPaths& paths);
 

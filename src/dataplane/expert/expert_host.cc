@@ -159,12 +159,13 @@ void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
     work.relay->AddTerms(work.handle, GetSlotMask(work.slots), {terms.data(), term});
     return;
   }
-  // The emulated device computes one row at a time, and uses no CPU.
+  // The emulated device computes one row at a time, and uses no CPU. The shards share it equally.
   const Time start_time =
       std::max(context_.now, delayed_terms_.empty() ? Time{} : delayed_terms_.back().ready_time);
-  delayed_terms_.push_back({start_time + std::ssize(work.slots) * config.expert_row_time,
-                            first_request_id_ + requests_.size(),
-                            {terms.data(), term}});
+  delayed_terms_.push_back(
+      {start_time + std::ssize(work.slots) * config.expert_row_time * config.data_thread_count,
+       first_request_id_ + requests_.size(),
+       {terms.data(), term}});
   OpenRequest(work);
 }
 

@@ -141,13 +141,14 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   request.SetReply(reply.failed_slots, reply.terms);
 }
 
-// The caller answers all requests in one call.
+// The caller answers the requests of all shards in one call.
 void TwoCallHost::RecordComputeTime() {
   const std::optional<Time> start_time = std::exchange(compute_start_time_, std::nullopt);
   if (!start_time) return;
   int row_count = 0;
   for (const Request& request : requests_) row_count += std::popcount(request.GetSlots());
-  context_.RecordComputedRows(row_count, context_.now - *start_time);
+  context_.RecordComputedRows(row_count,
+                              (context_.now - *start_time) / context_.config.data_thread_count);
 }
 
 void TwoCallHost::EndEpoch() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/chunk_pool.h"
 #include "base/hash.h"
 
@@ -56,6 +58,10 @@ class FrameChecksum {
 
   std::uint64_t state_;
 };
+
+// Returns the frame at the start of `bytes`, or nothing if it is incomplete. Throws CorruptData if
+// its size is corrupt.
+[[nodiscard]] std::optional<ByteView> FindFrame(ByteView bytes);
 
 // Returns the checksum that belongs in the header of `frame`. Throws CorruptData unless the header
 // is followed by whole records.

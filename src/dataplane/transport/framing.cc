@@ -103,21 +103,26 @@ std::uint64_t ComputeFrameChecksum(ByteView frame) {
   return SplitFrame(frame, records);
 }
 
+std::optional<ByteView> FindFrame(ByteView bytes) {
+  if (bytes.size() < sizeof(FrameHeader)) return std::nullopt;
+  const auto header = LoadUnaligned<FrameHeader>(bytes.data());
+  const std::size_t size = header.size;
+  Require<CorruptData>(size >= sizeof(header) && size <= kMaxFrameBytes,
+                       "frame size={} is outside [{}, {}]", size, sizeof(header), kMaxFrameBytes);
+  Require<CorruptData>(FrameChecksum::MatchesSize(header.checksum, size),
+                       "frame size={} fails its checksum", size);
+  if (bytes.size() < size) return std::nullopt;
+  return bytes.first(size);
+}
+
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
   std::size_t offset = 0;
-  while (bytes.size() - offset >= sizeof(FrameHeader)) {
-    const auto header = LoadUnaligned<FrameHeader>(&bytes[offset]);
-    const std::size_t size = header.size;
-    Require<CorruptData>(size >= sizeof(header) && size <= kMaxFrameBytes,
-                         "frame size={} is outside [{}, {}]", size, sizeof(header), kMaxFrameBytes);
-    Require<CorruptData>(FrameChecksum::MatchesSize(header.checksum, size),
-                         "frame size={} fails its checksum", size);
-    if (bytes.size() - offset < size) break;
-    const ByteView frame = bytes.subspan(offset, size);
-    offset += size;
+  while (const std::optional<ByteView> frame = FindFrame(bytes.subspan(offset))) {
+    const auto header = LoadUnaligned<FrameHeader>(frame->data());
+    offset += frame->size();
     thread_local std::vector<ReceivedRecord> records;
-    Require<CorruptData>(SplitFrame(frame, records) == header.checksum,
-                         "frame of size={} fails its checksum", size);
+    Require<CorruptData>(SplitFrame(*frame, records) == header.checksum,
+                         "frame of size={} fails its checksum", frame->size());
     HandleFrame(port, header.epoch, records);
   }
   return offset;

@@ -88,7 +88,7 @@ class Transport {
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
   void CloseStream(StepStream& stream);
 
-  // These four have the contracts of the Node methods with the same names.
+  // These four have the contracts of the LinkEndpoint methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes);

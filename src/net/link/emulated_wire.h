@@ -15,6 +15,8 @@ class EmulatedWire final : public LinkChannel {
   EmulatedWire(std::unique_ptr<LinkChannel> channel, LinkConnection& connection,
                double nominal_rate, Duration latency, Time now);
 
+  // As in RateLimiter::ShareBucket.
+  void ShareRate(const EmulatedWire& other) { limiter_.ShareBucket(other.limiter_); }
   // See link_fault.h. Returns false if the connection has lost bytes and must be replaced.
   [[nodiscard]] bool SetFraction(double fraction, Time now);
   [[nodiscard]] bool IsCut() const { return is_cut_; }

@@ -20,8 +20,6 @@ using namespace std::chrono_literals;
 constexpr Duration kOverdueTime = LinkMonitor::kHeartbeatInterval + 20ms;
 // The event loop spends a system call on the timer only to postpone it by at least this much.
 constexpr Duration kMinPostponement = 50ms;
-// Rounds are at most 250 ms apart unless the event loop is stalled.
-constexpr Duration kMaxRoundInterval = 500ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
 constexpr const char* kThreadName = "heartbeat";

@@ -35,6 +35,9 @@ struct LinkHeartbeat {
 // not wait at each hop. Measurements: journal/event-loop.md.
 class HeartbeatChannel {
  public:
+  // Rounds are at most 250 ms apart unless the event loop is stalled.
+  static constexpr Duration kMaxRoundInterval = std::chrono::milliseconds(500);
+
   // To other hosts, while steps run and otherwise. The detection time is a multiple of it.
   static constexpr Duration kActiveInterval = std::chrono::milliseconds(40);
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(100);

@@ -5,7 +5,6 @@
 #include "io/clock.h"
 #include "io/unix_socket.h"
 #include "net/link/local_channel.h"
-#include "net/link/tcp_channel.h"
 
 namespace hulmesh {
 namespace {
@@ -19,7 +18,10 @@ constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
 Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : port_(port) {
   const double rate = config.link_bytes_per_second;
   if (uses_tcp) {
-    channel_ = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links);
+    auto channel = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links,
+                                                config.data_thread_count);
+    tcp_ = channel.get();
+    channel_ = std::move(channel);
   } else {
     channel_ = std::make_unique<LocalChannel>(connection_, rate);
   }
@@ -31,20 +33,25 @@ Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : po
   channel_ = std::move(wire);
 }
 
+void Link::ShareWire(const Link& node_link) {
+  if (wire_ != nullptr) wire_->ShareRate(*node_link.wire_);
+  if (tcp_ != nullptr) tcp_->JoinGroup(*node_link.tcp_);
+}
+
 LinkDemand Link::GetDemand() const {
   if (wire_ != nullptr && wire_->IsCut()) return LinkDemand::kRefuse;
   return connection_.socket.IsOpen() ? LinkDemand::kNone : LinkDemand::kConnect;
 }
 
-void Link::Attach(AuthenticatedConnection connection, Node& node, Time now) {
-  Disconnect(node, now);
-  connection_.socket = std::move(connection.socket);
-  node.HandleLinkUp(port_, connection.session, now);
-  connection_.socket.ReplayTail([&](ByteView bytes) { return DeliverBytes(bytes, node); });
+void Link::Attach(BufferedSocket socket, LinkEndpoint& endpoint, Time now) {
+  RequestReset();
+  Disconnect(endpoint, now);
+  connection_.socket = std::move(socket);
+  connection_.socket.ReplayTail([&](ByteView bytes) { return DeliverBytes(bytes, endpoint); });
 }
 
-void Link::SetFraction(double fraction, Node& node, Time now) {
-  if (wire_ != nullptr && !wire_->SetFraction(fraction, now)) Disconnect(node, now);
+void Link::SetFraction(double fraction, LinkEndpoint& endpoint, Time now) {
+  if (wire_ != nullptr && !wire_->SetFraction(fraction, now)) Disconnect(endpoint, now);
 }
 
 void Link::StartMeasurement(Duration duration, Time now) {
@@ -52,9 +59,9 @@ void Link::StartMeasurement(Duration duration, Time now) {
   if (IsUp()) measurement_ = {now + duration / 4, now + duration};
 }
 
-Time Link::GetNextDeadline(const Node& node) const {
+Time Link::GetNextDeadline(const LinkEndpoint& endpoint) const {
   if (is_reset_requested_) return Time::zero();
-  return std::min(measurement_.end_time, channel_->GetNextDeadline(GetQueuedBytes(node)));
+  return std::min(measurement_.end_time, channel_->GetNextDeadline(GetQueuedBytes(endpoint)));
 }
 
 void Link::AddTo(PollSet& poll_set, bool expects_input) {
@@ -62,38 +69,38 @@ void Link::AddTo(PollSet& poll_set, bool expects_input) {
   if (is_watched_) connection_.socket.AddTo(poll_set);
 }
 
-std::size_t Link::Receive(const PollSet& poll_set, Node& node) {
+std::size_t Link::Receive(const PollSet& poll_set, LinkEndpoint& endpoint) {
   BufferedSocket& socket = connection_.socket;
   if (!IsUp() || (is_watched_ && !poll_set.IsReadable(socket.GetDescriptor()))) return 0;
   const std::size_t size =
-      socket.Receive([&](ByteView bytes) { return DeliverBytes(bytes, node); });
-  if (socket.HasEnded()) Disconnect(node, ReadClock());
+      socket.Receive([&](ByteView bytes) { return DeliverBytes(bytes, endpoint); });
+  if (socket.HasEnded()) Disconnect(endpoint, ReadClock());
   return size;
 }
 
-std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
+std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   const Time now = ReadClock();
-  if (is_reset_requested_) Disconnect(node, now);
+  if (is_reset_requested_) Disconnect(endpoint, now);
   channel_->Update(now);
-  if (channel_->DetectStall(now)) node.HandleLinkStalled(port_, now);
+  if (channel_->DetectStall(now)) endpoint.HandleLinkStalled(port_, now);
   if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
   padding_bytes_ += channel_->TakeProbeBytes(now);
   if (measurement_.end_time != kNever) AdvanceMeasurement(now);
   std::size_t sent_bytes = 0;
   while (true) {
-    const std::size_t budget = channel_->GetBudget(GetQueuedBytes(node), now);
+    const std::size_t budget = channel_->GetBudget(GetQueuedBytes(endpoint), now);
     if (budget == 0 || sent_bytes >= kMaxTransmitBytes) break;
-    if (padding_bytes_ > 0) QueuePadding(node, budget);
-    const Frame frame = node.FillFrame(port_, budget, now);
+    if (padding_bytes_ > 0) QueuePadding(endpoint, budget);
+    const Frame frame = endpoint.FillFrame(port_, budget, now);
     if (frame.size == 0) break;
     sent_bytes += frame.size;
-    node.SetCacheBypass(port_, channel_->Send(frame, now));
+    endpoint.SetCacheBypass(port_, channel_->Send(frame, now));
   }
   const Duration busy_time = sent_bytes > 0 ? channel_->GetBusyTime(sent_bytes) : Duration{};
   if (busy_time > Duration{}) {
     counters_.transmitted_bytes += sent_bytes;
     counters_.busy_time += busy_time;
-    node.HandleInterfaceCounters(port_, counters_);
+    endpoint.HandleInterfaceCounters(port_, counters_);
   }
   return sent_bytes;
 }
@@ -102,10 +109,10 @@ pid_t Link::GetNeighborPid() const {
   return IsUp() ? GetPeerCredentials(connection_.socket.GetDescriptor()).pid : 0;
 }
 
-PortReport Link::MakeReport(const Node& node) const {
+PortReport Link::MakeReport(const LinkEndpoint& endpoint) const {
   PortReport report = ReadSocketCounters();
-  report.counts = node.GetLinkByteCounts(port_);
-  report.queued_bytes = node.GetQueuedBytes(port_);
+  report.counts = endpoint.GetLinkByteCounts(port_);
+  report.queued_bytes = endpoint.GetQueuedBytes(port_);
   report.is_connected = IsUp();
   report.is_measuring = measurement_.end_time != kNever;
   return report;
@@ -119,11 +126,11 @@ PortReport Link::ReadSocketCounters() const {
   return report;
 }
 
-std::size_t Link::DeliverBytes(ByteView bytes, Node& node) const {
-  return IsUp() ? node.HandleLinkBytes(port_, bytes, ReadClock()) : bytes.size();
+std::size_t Link::DeliverBytes(ByteView bytes, LinkEndpoint& endpoint) const {
+  return IsUp() ? endpoint.HandleLinkBytes(port_, bytes, ReadClock()) : bytes.size();
 }
 
-void Link::Disconnect(Node& node, Time now) {
+void Link::Disconnect(LinkEndpoint& endpoint, Time now) {
   if (!connection_.socket.IsOpen()) return;
   const bool was_up = IsUp();
   totals_ = ReadSocketCounters();
@@ -134,7 +141,7 @@ void Link::Disconnect(Node& node, Time now) {
   measurement_ = {};
   if (!was_up) return;
   spdlog::debug("link {} lost its connection", FormatDirection(port_));
-  node.HandleLinkDown(port_, now);
+  endpoint.HandleLinkDown(port_, now);
 }
 
 void Link::AdvanceMeasurement(Time now) {
@@ -152,13 +159,13 @@ void Link::AdvanceMeasurement(Time now) {
   }
 }
 
-// Padding only fills what the node's own records leave of the budget.
-void Link::QueuePadding(Node& node, std::size_t budget) {
-  for (std::size_t queued_bytes = node.GetQueuedBytes(port_);
+// Padding only fills what the endpoint's own records leave of the budget.
+void Link::QueuePadding(LinkEndpoint& endpoint, std::size_t budget) {
+  for (std::size_t queued_bytes = endpoint.GetQueuedBytes(port_);
        padding_bytes_ > 0 && queued_bytes < budget;) {
     const std::size_t size =
         std::min({padding_bytes_, budget - queued_bytes, kMaxPaddingRecordBytes});
-    node.SendPadding(port_, size);
+    endpoint.SendPadding(port_, size);
     padding_bytes_ -= size;
     queued_bytes += size;
   }

@@ -2,14 +2,15 @@
 
 #include <memory>
 
+#include "dataplane/transport/link_endpoint.h"
 #include "net/link/emulated_wire.h"
 #include "net/link/link_connector.h"
 #include "net/link/port_report.h"
-#include "node/node.h"
+#include "net/link/tcp_channel.h"
 
 namespace hulmesh {
 
-// One port of a machine. It moves bytes between the node and the port's connection.
+// One port of a LinkEndpoint. It moves bytes between the endpoint and the port's connection.
 class Link {
  public:
   Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now);
@@ -17,22 +18,24 @@ class Link {
   Link& operator=(const Link&) = delete;
 
   [[nodiscard]] LinkDemand GetDemand() const;
-  // Replaces any earlier connection.
-  void Attach(AuthenticatedConnection connection, Node& node, Time now);
-  // Ends the connection without telling the node. May be called from within the node.
+  // Makes this unused link share the rate of `node_link`, which another thread may use.
+  void ShareWire(const Link& node_link);
+  // Replaces any earlier connection, without telling the endpoint, which must know of the new one.
+  void Attach(BufferedSocket socket, LinkEndpoint& endpoint, Time now);
+  // Ends the connection without telling the endpoint, which may call this.
   void RequestReset() { is_reset_requested_ = connection_.socket.IsOpen(); }
   // Sets the fault of the emulated wire, if there is one; see link_fault.h.
-  void SetFraction(double fraction, Node& node, Time now);
+  void SetFraction(double fraction, LinkEndpoint& endpoint, Time now);
   // Fills the link with padding for `duration`. The report then has the rate that it carried.
   void StartMeasurement(Duration duration, Time now);
 
   // With `expects_input`, the next Receive reads without asking `poll_set`, which then does not
   // watch the socket. That saves a callback in the kernel for each write and each read.
   void AddTo(PollSet& poll_set, bool expects_input);
-  [[nodiscard]] Time GetNextDeadline(const Node& node) const;
+  [[nodiscard]] Time GetNextDeadline(const LinkEndpoint& endpoint) const;
   // Both return the number of bytes moved.
-  std::size_t Receive(const PollSet& poll_set, Node& node);
-  std::size_t Transmit(const PollSet& poll_set, Node& node);
+  std::size_t Receive(const PollSet& poll_set, LinkEndpoint& endpoint);
+  std::size_t Transmit(const PollSet& poll_set, LinkEndpoint& endpoint);
 
   // As in EmulatedWire.
   void ReleaseFrames(Time now) {
@@ -49,7 +52,7 @@ class Link {
 
   // Returns 0 unless the neighbor is connected by a Unix socket and is in this PID namespace.
   [[nodiscard]] pid_t GetNeighborPid() const;
-  [[nodiscard]] PortReport MakeReport(const Node& node) const;
+  [[nodiscard]] PortReport MakeReport(const LinkEndpoint& endpoint) const;
 
  private:
   struct Measurement {
@@ -60,19 +63,20 @@ class Link {
 
   [[nodiscard]] bool IsUp() const { return connection_.socket.IsOpen() && !is_reset_requested_; }
   // Includes padding that is still to be queued.
-  [[nodiscard]] std::size_t GetQueuedBytes(const Node& node) const {
-    return IsUp() ? node.GetQueuedBytes(port_) + padding_bytes_ : 0;
+  [[nodiscard]] std::size_t GetQueuedBytes(const LinkEndpoint& endpoint) const {
+    return IsUp() ? endpoint.GetQueuedBytes(port_) + padding_bytes_ : 0;
   }
   [[nodiscard]] PortReport ReadSocketCounters() const;
-  std::size_t DeliverBytes(ByteView bytes, Node& node) const;
-  void Disconnect(Node& node, Time now);
+  std::size_t DeliverBytes(ByteView bytes, LinkEndpoint& endpoint) const;
+  void Disconnect(LinkEndpoint& endpoint, Time now);
   void AdvanceMeasurement(Time now);
-  void QueuePadding(Node& node, std::size_t budget);
+  void QueuePadding(LinkEndpoint& endpoint, std::size_t budget);
 
   Port port_;
   LinkConnection connection_;
   std::unique_ptr<LinkChannel> channel_;
   EmulatedWire* wire_ = nullptr;  // `channel_`, if links are emulated.
+  TcpChannel* tcp_ = nullptr;     // `channel_` or the wire's, if the neighbor is on another host.
   bool is_reset_requested_ = false;
   bool is_watched_ = true;
   InterfaceCounters counters_;

@@ -116,24 +116,33 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
       Dial(port, now);
     } catch (const Error& error) {
       LogFailure(error, now);
-      ScheduleRedial(port, /*has_succeeded=*/false, now);
+      FailDial(port, now);
     }
+  }
+  const auto fail_attempt = [this](Attempt& attempt) {
+    attempt.has_ended = true;
+    if (attempt.dialed_port) FailDial(*attempt.dialed_port, attempt.start_time);
+  };
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.has_ended && !AdvanceAttempt(attempt, poll_set, demands, now))
+      fail_attempt(attempt);
   }
   std::vector<AuthenticatedConnection> connections;
-  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
-    const bool is_alive = AdvanceAttempt(*attempt, poll_set, demands, now);
-    if (is_alive && !attempt->handshake.IsComplete()) {
-      ++attempt;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.has_ended || !attempt.handshake.IsComplete() ||
+        attempt.handshake.GetBundleMember().index != 0) {
       continue;
     }
-    if (attempt->dialed_port) ScheduleRedial(*attempt->dialed_port, is_alive, attempt->start_time);
-    if (is_alive) {
-      connections.push_back({attempt->handshake.GetPort().value_or(0),
-                             attempt->handshake.GetSession(), std::move(attempt->socket),
-                             attempt->handshake.IsDirect()});
-    }
-    attempt = attempts_.erase(attempt);
+    std::optional<AuthenticatedConnection> connection = TakeBundle(attempt);
+    if (!connection) continue;
+    connections.push_back(std::move(*connection));
+    if (attempt.dialed_port)
+      ScheduleRedial(*attempt.dialed_port, /*has_succeeded=*/true, attempt.start_time);
   }
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.has_ended && now >= attempt.GetDeadline()) fail_attempt(attempt);
+  }
+  std::erase_if(attempts_, [](const Attempt& attempt) { return attempt.has_ended; });
   try {
     for (Listener& listener : tcp_listeners_) AcceptConnections(listener, poll_set, now);
     AcceptConnections(local_listener_, poll_set, now);
@@ -149,9 +158,9 @@ bool LinkConnector::NeedsDial(Port port, const Demands& demands) const {
 }
 
 void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port,
-                                 Time now) {
+                                 BundleMember member, Time now) {
   auto identity = std::make_unique<ClusterIdentity>(ClusterIdentity{load_keys_(), link_digests_});
-  const LinkHandshake handshake(*identity, config_.topology, machine_, dialed_port);
+  const LinkHandshake handshake(*identity, config_.topology, machine_, dialed_port, member);
   attempts_.push_back(
       {BufferedSocket(std::move(descriptor)), std::move(identity), handshake, dialed_port, now});
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
@@ -168,19 +177,19 @@ void LinkConnector::TuneRemoteLink(const FileDescriptor& socket) const {
 void LinkConnector::Dial(Port port, Time now) {
   const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
   dialers_[port].is_active = true;
-  if (addresses.uses_tcp) {
+  for (BundleMember member{DrawRandomBits()}; member.index <= config_.GetPlaneCount();
+       ++member.index) {
     FileDescriptor descriptor =
-        ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "");
-    TuneRemoteLink(descriptor);
-    StartAttempt(std::move(descriptor), port, now);
-    return;
+        addresses.uses_tcp
+            ? ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "")
+            : ConnectToLocalNode(addresses.remote, config_);
+    if (addresses.uses_tcp) {
+      TuneRemoteLink(descriptor);
+    } else if (!descriptor.IsOpen()) {
+      return FailDial(port, now);
+    }
+    StartAttempt(std::move(descriptor), port, member, now);
   }
-  FileDescriptor descriptor = ConnectToLocalNode(addresses.remote, config_);
-  if (!descriptor.IsOpen()) {
-    ScheduleRedial(port, /*has_succeeded=*/false, now);
-    return;
-  }
-  StartAttempt(std::move(descriptor), port, now);
 }
 
 void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_set, Time now) {
@@ -193,11 +202,11 @@ void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_se
       TuneRemoteLink(descriptor);
     }
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
-    if (attempts_.size() >= kMaxAttemptCount) {
+    if (attempts_.size() >= kMaxAttemptCount * (1 + config_.GetPlaneCount())) {
       attempts_.erase(std::ranges::find_if(
           attempts_, [](const Attempt& attempt) { return !attempt.dialed_port; }));
     }
-    StartAttempt(std::move(descriptor), std::nullopt, now);
+    StartAttempt(std::move(descriptor), std::nullopt, {}, now);
   }
 }
 
@@ -216,8 +225,34 @@ bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
   if (port && demands[*port] == LinkDemand::kRefuse) return false;
   attempt.socket.Queue(attempt.handshake.TakeOutput());
   attempt.socket.Flush();
-  return !is_rejected && !attempt.socket.HasEnded() &&
-         (attempt.handshake.IsComplete() || now < attempt.GetDeadline());
+  return !is_rejected && !attempt.socket.HasEnded();
+}
+
+std::optional<AuthenticatedConnection> LinkConnector::TakeBundle(Attempt& first) {
+  const LinkHandshake& handshake = first.handshake;
+  std::vector<Attempt*> members(handshake.IsDirect() ? 1 : 1 + config_.GetPlaneCount());
+  for (Attempt& attempt : attempts_) {
+    const BundleMember& member = attempt.handshake.GetBundleMember();
+    if (!attempt.has_ended && attempt.handshake.IsComplete() && member.index < members.size() &&
+        attempt.handshake.GetPort() == handshake.GetPort() &&
+        member.bundle_id == handshake.GetBundleMember().bundle_id) {
+      members[member.index] = &attempt;
+    }
+  }
+  members[0] = &first;
+  if (std::ranges::count(members, nullptr) > 0) return std::nullopt;
+  AuthenticatedConnection connection{handshake.GetPort().value_or(0), handshake.GetSession(),
+                                     std::move(first.socket), handshake.IsDirect()};
+  for (Attempt* member : members) {
+    member->has_ended = true;
+    if (member != &first) connection.plane_sockets.push_back(std::move(member->socket));
+  }
+  return connection;
+}
+
+void LinkConnector::FailDial(Port port, Time attempt_time) {
+  for (Attempt& attempt : attempts_) attempt.has_ended |= attempt.dialed_port == port;
+  ScheduleRedial(port, /*has_succeeded=*/false, attempt_time);
 }
 
 void LinkConnector::LogFailure(const Error& error, Time now) {

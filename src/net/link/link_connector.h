@@ -25,6 +25,7 @@ struct AuthenticatedConnection {
   std::uint32_t session = 0;
   BufferedSocket socket;
   bool is_direct = false;  // It belongs to no link, and is for the DirectServer.
+  std::vector<BufferedSocket> plane_sockets;
 };
 
 enum class LinkDemand : std::uint8_t {
@@ -33,7 +34,8 @@ enum class LinkDemand : std::uint8_t {
   kRefuse,   // The link is cut, so no handshake may succeed.
 };
 
-// Dials and accepts the connections of one machine, and authenticates them.
+// Dials and accepts the connections of one machine, and authenticates them. A link has a bundle of
+// connections, one for the node and one for each plane, which succeeds or fails as a whole.
 class LinkConnector {
  public:
   using Demands = std::array<LinkDemand, kPortCount>;
@@ -49,7 +51,7 @@ class LinkConnector {
 
   void AddTo(PollSet& poll_set) const;
   [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
-  // Advances all handshakes and returns those that are complete.
+  // Advances all handshakes and returns the bundles and direct connections that are complete.
   [[nodiscard]] std::vector<AuthenticatedConnection> HandleEvents(const PollSet& poll_set,
                                                                   const Demands& demands, Time now);
 
@@ -60,6 +62,7 @@ class LinkConnector {
     LinkHandshake handshake;
     std::optional<Port> dialed_port;
     Time start_time;
+    bool has_ended = false;  // It has failed, or its socket has been taken.
 
     [[nodiscard]] Time GetDeadline() const;
   };
@@ -70,12 +73,16 @@ class LinkConnector {
   };
 
   [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
-  void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
+  void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, BundleMember member,
+                    Time now);
   void TuneRemoteLink(const FileDescriptor& socket) const;
   void Dial(Port port, Time now);
   void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
+  // Removes the attempts of the bundle that `first` begins, and returns it, if all are complete.
+  [[nodiscard]] std::optional<AuthenticatedConnection> TakeBundle(Attempt& first);
+  void FailDial(Port port, Time attempt_time);
   void LogFailure(const Error& error, Time now);
   void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
 

@@ -5,6 +5,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <deque>
+#include <map>
+
 #include "io/clock.h"
 #include "io/unix_socket.h"
 #include "operations/deployment/credentials.h"
@@ -80,6 +83,42 @@ TEST_F(LinkConnectorTest, ConnectsAfterDialAndAcceptHaveLackedDescriptors) {
   EXPECT_LT(wake_up_count, 10) << "the pending connection makes the event loop spin";
   SetDescriptorLimit(original_limit_.rlim_cur);
   EXPECT_TRUE(RunUntilConnected());
+}
+
+TEST_F(LinkConnectorTest, PairsTheConnectionsOfEachPlane) {
+  ClusterConfig config = config_;
+  config.data_thread_count = 3;
+  std::deque<LinkConnector> connectors;
+  for (MachineId machine = 0; machine < 2; ++machine) {
+    Deployment deployment = deployments_[machine];
+    deployment.base_port += 100;
+    connectors.emplace_back(config, deployment, MakeKeys, machine);
+  }
+  std::map<std::uint32_t, std::vector<AuthenticatedConnection>> ends;  // By session.
+  auto link = ends.end();
+  for (const Time deadline = ReadClock() + 30s; link == ends.end();) {
+    ASSERT_LT(ReadClock(), deadline);
+    poll_set_.Clear();
+    for (const LinkConnector& connector : connectors) connector.AddTo(poll_set_);
+    poll_set_.WaitUntil(ReadClock() + 1ms);
+    for (LinkConnector& connector : connectors) {
+      for (auto& connection : connector.HandleEvents(poll_set_, demands_, ReadClock()))
+        ends[connection.session].push_back(std::move(connection));
+    }
+    link = std::ranges::find_if(ends, [](const auto& entry) { return entry.second.size() == 2; });
+  }
+  for (std::uint8_t index = 0; index < 3; ++index) {
+    link->second[0].plane_sockets.at(index).Send(ViewAsBytes(index));
+    BufferedSocket& receiver = link->second[1].plane_sockets.at(index);
+    pollfd entry{receiver.GetDescriptor().Get(), POLLIN};
+    ASSERT_TRUE(PollDescriptors({&entry, 1}, ReadClock() + 30s));
+    Bytes received;
+    receiver.Receive([&](ByteView bytes) {
+      received.assign(bytes.begin(), bytes.end());
+      return bytes.size();
+    });
+    EXPECT_EQ(received, Bytes{index});
+  }
 }
 
 // Linux records the effective user of the thread that calls listen or connect.

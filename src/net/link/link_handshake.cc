@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kMagic = 0x004853454D4C5548;  // "HULMESH".
 constexpr LinkId kProbeLink = std::numeric_limits<LinkId>::max();
 constexpr LinkId kDirectLink = kProbeLink - 1;
+// The high byte of a dialer's link is BundleMember::index.
+constexpr unsigned kMemberIndexShift = 24;
 
 // Every protocol version must keep this layout, so that a mismatch can be reported.
 struct Greeting {
@@ -19,7 +21,7 @@ struct Greeting {
   LinkId link = 0;  // The sender's direction.
   std::uint64_t cluster_id = 0;
   std::uint64_t link_digest = 0;
-  std::array<std::uint64_t, 2> nonce{};
+  std::array<std::uint64_t, 2> nonce{};  // A dialer's begins with BundleMember::bundle_id.
   HULMESH_FIELDS(magic, protocol_version, link, cluster_id, link_digest, nonce)
 };
 constexpr std::size_t kGreetingBytes = 48;
@@ -28,11 +30,13 @@ static_assert(sizeof(Greeting) == kGreetingBytes);
 }  // namespace
 
 LinkHandshake::LinkHandshake(const ClusterIdentity& identity, const Topology& topology,
-                             MachineId machine, std::optional<Port> dialed_port)
+                             MachineId machine, std::optional<Port> dialed_port,
+                             BundleMember member)
     : identity_(&identity),
       topology_(&topology),
       machine_(machine),
       port_(dialed_port),
+      member_(member),
       is_dialer_(dialed_port.has_value()) {
   if (is_dialer_) SendGreeting();
 }
@@ -74,12 +78,16 @@ std::uint64_t LinkHandshake::ComputeClusterId(const LinkKey& key) {
 }
 
 void LinkHandshake::SendGreeting() {
-  const Greeting greeting{
+  Greeting greeting{
       .protocol_version = identity_->protocol_version,
       .link = is_direct_ ? kDirectLink : MakeLinkId(machine_, port_.value_or(0)),
       .cluster_id = ComputeClusterId(identity_->keys[key_index_]),
       .link_digest = is_direct_ ? machine_ : identity_->link_digests[port_.value_or(0)],
       .nonce = {DrawRandomBits(), DrawRandomBits()}};
+  if (is_dialer_ && !is_direct_) {
+    greeting.link |= LinkId{member_.index} << kMemberIndexShift;
+    greeting.nonce[0] = member_.bundle_id;
+  }
   Writer(transcript_).Write(greeting);
   Writer(output_).Write(greeting);
 }
@@ -90,8 +98,12 @@ void LinkHandshake::SendProof() {
 }
 
 void LinkHandshake::HandleGreeting(ByteView bytes) {
-  const auto greeting = Decode<Greeting>(bytes);
+  auto greeting = Decode<Greeting>(bytes);
   Require<Error>(greeting.magic == kMagic, "the peer is not a Hulmesh node");
+  if (!is_dialer_ && greeting.link < kDirectLink) {
+    member_ = {greeting.nonce[0], static_cast<std::uint8_t>(greeting.link >> kMemberIndexShift)};
+    greeting.link %= LinkId{1} << kMemberIndexShift;
+  }
   transcript_.insert(transcript_.end(), bytes.begin(), bytes.end());
   const bool is_known_link = greeting.link < static_cast<LinkId>(topology_->GetLinkIdCount());
   const Endpoint target = is_known_link ? topology_->GetEndpoint(greeting.link) : Endpoint{};

@@ -18,9 +18,15 @@ struct ClusterIdentity {
   std::uint32_t protocol_version = kLinkProtocolVersion;
 };
 
+// Names one of the connections that a dialer opens together for one link.
+struct BundleMember {
+  std::uint64_t bundle_id = 0;  // Random.
+  std::uint8_t index = 0;       // 0 for the node, and from 1 for its planes.
+};
+
 // Mutual challenge-response authentication of a new connection, without I/O:
 //
-//   dialer -> acceptor   greeting (link and nonce)
+//   dialer -> acceptor   greeting (link, bundle member and nonce)
 //   acceptor -> dialer   greeting (link and nonce), proof
 //   dialer -> acceptor   proof
 //
@@ -31,7 +37,7 @@ class LinkHandshake {
  public:
   // With a `dialed_port`, this end is the dialer. The references must outlive the object.
   LinkHandshake(const ClusterIdentity& identity, const Topology& topology, MachineId machine,
-                std::optional<Port> dialed_port);
+                std::optional<Port> dialed_port, BundleMember member = {});
   [[nodiscard]] static LinkHandshake MakeDirectDialer(const ClusterIdentity& identity,
                                                       const Topology& topology, MachineId acceptor);
 
@@ -43,6 +49,7 @@ class LinkHandshake {
   [[nodiscard]] bool IsComplete() const { return stage_ == Stage::kComplete; }
   // Known to the acceptor after the greeting, and authenticated only once IsComplete.
   [[nodiscard]] std::optional<Port> GetPort() const { return port_; }
+  [[nodiscard]] const BundleMember& GetBundleMember() const { return member_; }  // Likewise.
   [[nodiscard]] bool IsDirect() const { return is_direct_; }
   // Nonzero and equal at both ends. Requires IsComplete.
   [[nodiscard]] std::uint32_t GetSession() const;
@@ -67,6 +74,7 @@ class LinkHandshake {
   const Topology* topology_;
   MachineId machine_;  // In a direct connection, the acceptor.
   std::optional<Port> port_;
+  BundleMember member_;
   bool is_dialer_;
   bool is_direct_ = false;
   std::size_t key_index_ = 0;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/clock.h"
-#include "net/link/link_fault.h"
 
 namespace hulmesh {
 namespace {
@@ -29,8 +28,7 @@ int CountLinks(const PortAddresses& addresses) {
 
 LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& config,
                  const Deployment& deployment, MachineId machine, Node& node)
-    : state_directory_(state_directory),
-      config_(config),
+    : config_(config),
       machine_(machine),
       node_(node),
       addresses_(deployment.GetPortAddresses(config, machine)),
@@ -42,8 +40,7 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
       stalls_(config.link_bytes_per_second, CountLinks(addresses_), ReadClock(),
               thread_times_.Read()) {
   for (Port port = 0; port < kPortCount; ++port) {
-    links_.emplace_back(port, config, addresses_[port].value_or(LinkAddresses{}).uses_tcp,
-                        ReadClock());
+    links_.emplace_back(port, config, UsesTcp(port), ReadClock());
   }
 }
 
@@ -54,12 +51,9 @@ void LinkSet::SetDeployment(const Deployment& deployment) {
   heartbeats_.SetRemoteAddresses(addresses);
 }
 
-void LinkSet::LoadFaults() {
-  if (!config_.allow_faults) return;
-  for (Port port = 0; port < kPortCount; ++port) {
-    links_[port].SetFraction(LoadLinkFraction(state_directory_, machine_, port), node_,
-                             ReadClock());
-  }
+void LinkSet::SetFractions(const LinkFractions& fractions) {
+  for (Port port = 0; port < kPortCount; ++port)
+    links_[port].SetFraction(fractions[port], node_, ReadClock());
   PublishSessions();
 }
 
@@ -131,8 +125,12 @@ std::size_t LinkSet::Receive(const PollSet& poll_set) {
     if (connection.is_direct) {
       direct_server_.AddConnection(std::move(connection.socket), ReadClock());
     } else {
-      Link& link = links_[connection.port];
-      link.Attach(std::move(connection), node_, ReadClock());
+      node_.HandleLinkUp(connection.port, connection.session, ReadClock());
+      links_[connection.port].Attach(std::move(connection.socket), node_, ReadClock());
+      for (int index = 0; BufferedSocket & socket : connection.plane_sockets) {
+        plane_connections_.push_back(
+            {index++, connection.port, connection.session, std::move(socket)});
+      }
     }
   }
   const Time now = ReadClock();

@@ -9,8 +9,19 @@
 #include "net/link/heartbeat_channel.h"
 #include "net/link/link.h"
 #include "net/link/stall_monitor.h"
+#include "node/node.h"
 
 namespace hulmesh {
+
+using LinkFractions = std::array<double, kPortCount>;  // See link_fault.h.
+
+// A connection that the LinkSet has established for one of the node's planes.
+struct PlaneConnection {
+  int shard_index = 0;
+  Port port = 0;
+  std::uint32_t session = 0;
+  BufferedSocket socket;
+};
 
 // All links of one machine, with their connections, heartbeats and measurements. The event loop
 // waits through it, because frames on an emulated wire and datagrams are handled without a round.
@@ -23,12 +34,21 @@ class LinkSet {
 
   // Takes the addresses after a host has been replaced. Established connections stay.
   void SetDeployment(const Deployment& deployment);
-  // Applies the saved faults of the emulated wires, if the cluster allows faults.
-  void LoadFaults();
+  // Applies the faults of the emulated wires to the node's connections.
+  void SetFractions(const LinkFractions& fractions);
   // These three are as in Link.
   void RequestReset(Port port) { links_[port].RequestReset(); }
   void StartMeasurement(Duration duration);
   [[nodiscard]] std::array<PortReport, kPortCount> MakeReports() const;
+
+  // For the planes. Any thread may call the first two, and pass the link to Link::ShareWire.
+  [[nodiscard]] bool UsesTcp(Port port) const {
+    return addresses_[port].value_or(LinkAddresses{}).uses_tcp;
+  }
+  [[nodiscard]] const Link& GetLink(Port port) const { return links_[port]; }
+  [[nodiscard]] std::vector<PlaneConnection> TakePlaneConnections() {
+    return std::exchange(plane_connections_, {});
+  }
 
   // For the requests that bypass the links. Receive passes their input to the node.
   [[nodiscard]] DirectClient& GetDirectClient() { return direct_client_; }
@@ -66,7 +86,6 @@ class LinkSet {
   template <typename Wait>
   bool MeasureWait(Time deadline, Wait wait);
 
-  const StateDirectory& state_directory_;
   const ClusterConfig& config_;
   const MachineId machine_;
   Node& node_;
@@ -77,6 +96,7 @@ class LinkSet {
   DirectServer direct_server_;
   CableChecker cables_;
   std::deque<Link> links_;
+  std::vector<PlaneConnection> plane_connections_;
   HeartbeatChannel heartbeats_;
   ThreadTimeReader thread_times_;
   StallMonitor stalls_;

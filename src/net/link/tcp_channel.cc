@@ -20,33 +20,51 @@ constexpr Duration kMaxReadTime = std::chrono::milliseconds(2);
 
 }  // namespace
 
-TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated)
-    : connection_(connection), nominal_rate_(nominal_rate), is_emulated_(is_emulated) {
-  HandleDisconnection();
+TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated,
+                       int shard_count)
+    : connection_(connection),
+      nominal_rate_(nominal_rate),
+      is_emulated_(is_emulated),
+      shard_count_(shard_count) {
+  if (nominal_rate_ > 0) estimator_.emplace(nominal_rate_);
+}
+
+void TcpChannel::JoinGroup(const TcpChannel& node_channel) {
+  estimator_.reset();
+  group_ = node_channel.group_;
+  member_ = &group_->AddMember();
 }
 
 // What a connection measured before it failed, as in a partition, says nothing about the next one.
 void TcpChannel::HandleDisconnection() {
-  if (nominal_rate_ > 0) estimator_.emplace(nominal_rate_);
+  member_->SetSocket(nullptr);
+  if (estimator_) {
+    estimator_.emplace(nominal_rate_);
+    group_->rate_fraction = 1;
+  }
   progress_ = ProgressChecker(nominal_rate_);
-  acknowledged_bytes_ = 0;
   kernel_queue_bytes_ = 0;
 }
 
 void TcpChannel::Update(Time now) {
   const BufferedSocket& socket = connection_.socket;
-  if (!estimator_ || !socket.IsOpen()) return;
-  if (acknowledged_bytes_ >= socket.GetWrittenBytes() && now < estimator_->GetNextDeadline())
-    return;
+  if (nominal_rate_ == 0 || !socket.IsOpen()) return;
+  member_->SetSocket(&socket.GetDescriptor());
+  member_->SetWrittenBytes(socket.GetWrittenBytes());
+  if (estimator_ && (group_->HasUnacknowledgedBytes() || now >= estimator_->GetNextDeadline()))
+    MeasureRate();
+  LimitKernelQueue();
+}
+
+void TcpChannel::MeasureRate() {
   Time time;
-  TcpCounters counters;
+  TcpConnectionGroup::Totals totals;
   do {
     time = ReadClock();
-    counters = ReadTcpCounters(socket.GetDescriptor());
+    totals = group_->ReadTotals();
   } while (ReadClock() > time + kMaxReadTime);
-  acknowledged_bytes_ = counters.acknowledged_bytes;
-  estimator_->RecordCounters(counters, socket.GetWrittenBytes(), time);
-  LimitKernelQueue();
+  estimator_->RecordCounters(totals.counters, totals.written_bytes, time);
+  group_->rate_fraction = estimator_->GetFraction();
 }
 
 bool TcpChannel::DetectStall(Time now) {
@@ -67,6 +85,7 @@ std::size_t TcpChannel::GetBudget(std::size_t queued_bytes, Time /*now*/) {
 bool TcpChannel::Send(const Frame& frame, Time now) {
   connection_.has_sent_control_message |= frame.has_control_message;
   connection_.socket.SendParts(frame.parts);
+  member_->SetWrittenBytes(connection_.socket.GetWrittenBytes());
   if (estimator_) estimator_->RecordWrite(now);
   return false;
 }
@@ -79,9 +98,10 @@ Time TcpChannel::GetNextDeadline(std::size_t queued_bytes) const {
 // Bytes in the kernel cannot be overtaken by control messages or detoured, and do not count in the
 // link's queue depth. So the kernel gets only what keeps the link busy between two rounds.
 void TcpChannel::LimitKernelQueue() {
-  const auto byte_count = static_cast<std::size_t>(std::clamp(
-      GetRate() * ConvertToSeconds(is_emulated_ ? kEmulatedKernelQueueTime : kKernelQueueTime),
-      kMinKernelQueueBytes, kMaxKernelQueueBytes));
+  const auto byte_count = static_cast<std::size_t>(
+      std::clamp(GetRate() / shard_count_ *
+                     ConvertToSeconds(is_emulated_ ? kEmulatedKernelQueueTime : kKernelQueueTime),
+                 kMinKernelQueueBytes, kMaxKernelQueueBytes));
   if (std::exchange(kernel_queue_bytes_, byte_count) != byte_count) {
     LimitUnsentBytes(connection_.socket.GetDescriptor(), static_cast<int>(byte_count));
   }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "net/link/link_channel.h"
 #include "net/link/progress_checker.h"
 #include "net/link/rate_estimator.h"
+#include "net/link/tcp_connection_group.h"
 
 namespace hulmesh {
 
@@ -12,8 +14,15 @@ namespace hulmesh {
 class TcpChannel final : public LinkChannel {
  public:
   // A `nominal_rate` of 0 means unlimited; nothing is then measured. `is_emulated` says that an
-  // EmulatedWire limits the rate, so that the network is normally faster.
-  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated);
+  // EmulatedWire limits the rate, so that the network is normally faster. The link has
+  // `shard_count` connections for tokens.
+  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated, int shard_count);
+  TcpChannel(const TcpChannel&) = delete;
+  TcpChannel& operator=(const TcpChannel&) = delete;
+  ~TcpChannel() override { member_->SetSocket(nullptr); }
+
+  // Makes this unused channel one of a plane. `node_channel`, on any thread, measures their rate.
+  void JoinGroup(const TcpChannel& node_channel);
 
   void HandleDisconnection() override;
   void Update(Time now) override;
@@ -34,18 +43,19 @@ class TcpChannel final : public LinkChannel {
   }
 
  private:
-  [[nodiscard]] double GetRate() const {
-    return estimator_ ? nominal_rate_ * estimator_->GetFraction() : 0;
-  }
+  [[nodiscard]] double GetRate() const { return nominal_rate_ * group_->rate_fraction; }
+  void MeasureRate();
   void LimitKernelQueue();
 
   LinkConnection& connection_;
   double nominal_rate_;
   bool is_emulated_;
+  int shard_count_;
+  std::shared_ptr<TcpConnectionGroup> group_ = std::make_shared<TcpConnectionGroup>();
+  TcpConnectionGroup::Member* member_ = &group_->AddMember();
   ProgressChecker progress_{nominal_rate_};
-  std::optional<RateEstimator> estimator_;
-  std::uint64_t acknowledged_bytes_ = 0;
-  std::size_t kernel_queue_bytes_ = 0;  // The limit that the present socket has, or 0.
+  std::optional<RateEstimator> estimator_;  // Only in the node's channel.
+  std::size_t kernel_queue_bytes_ = 0;      // The limit that the present socket has, or 0.
 };
 
 }  // namespace hulmesh

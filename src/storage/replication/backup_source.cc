@@ -197,13 +197,11 @@ std::vector<MachineId> BackupSource::GetBackupHolders(const CallId& call) const 
   return holders;
 }
 
-void BackupSource::AppendResult(const CallId& call, const TokenResult& result,
-                                const BackupPaths& paths) {
+void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const BackupPaths& paths) {
   const auto found = backups_.find(call);
   if (found == backups_.end() || found->second.failure || found->second.is_abandoned) return;
   Backup& backup = found->second;
   HULMESH_CHECK(!backup.HasAllRows(), "the call has more than row_count={} rows", backup.row_count);
-  const StoredRow row = EncodeStoredRow(result, config_.compresses_rows, row_buffer_);
   ++backup.row_count;
   backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
   backup.summary.digest += row.hash;

@@ -42,7 +42,7 @@ class BackupSource {
 
   void BeginResults(const ResultDescription& description);
   [[nodiscard]] std::vector<MachineId> GetBackupHolders(const CallId& call) const;
-  void AppendResult(const CallId& call, const TokenResult& result, const BackupPaths& paths);
+  void AppendRow(const CallId& call, const StoredRow& row, const BackupPaths& paths);
   [[nodiscard]] BackupState GetBackupState(const CallId& call) const;
   [[nodiscard]] std::vector<CallId> TakeChangedCalls();
   void AbandonResults(const CallId& call);
@@ -147,7 +147,6 @@ class BackupSource {
   std::uint32_t next_attempt_;
   std::map<CallId, Backup> backups_;
   std::vector<CallId> changed_calls_;
-  Bytes row_buffer_;
   Bytes message_buffer_;
 };
 

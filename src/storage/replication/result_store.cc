@@ -182,7 +182,12 @@ class ReplicatedResultStore final : public ResultStore {
   }
   void AppendResult(const CallId& call, const TokenResult& result,
                     const BackupPaths& paths) override {
-    source_.AppendResult(call, result, paths);
+    thread_local Bytes buffer;
+    AppendStoredRow(call, EncodeStoredRow(result, config_.compresses_rows, buffer), paths);
+  }
+  void AppendStoredRow(const CallId& call, const StoredRow& row,
+                       const BackupPaths& paths) override {
+    source_.AppendRow(call, row, paths);
   }
   [[nodiscard]] BackupState GetBackupState(const CallId& call) const override {
     return source_.GetBackupState(call);

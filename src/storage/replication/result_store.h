@@ -9,6 +9,7 @@
 #include "protocol/checkpoint.h"
 #include "protocol/client_messages.h"
 #include "protocol/outcome.h"
+#include "storage/format/stored_row.h"
 #include "storage/replication/result_writer.h"
 #include "storage/replication/storage_host.h"
 #include "storage/store/disk.h"
@@ -21,6 +22,10 @@ namespace hulmesh {
 // CorruptData for a malformed message. Not thread-safe.
 class ResultStore : public ResultWriter {
  public:
+  // Like AppendResult, for a result that a data thread has encoded.
+  virtual void AppendStoredRow(const CallId& call, const StoredRow& row,
+                               const BackupPaths& paths) = 0;
+
   // Starts an epoch in which this machine is a member. All messages in flight are lost and all
   // confirmations are void. Nothing is sealed or answered until the registry has reached `epoch`,
   // and nothing is written before the first call.

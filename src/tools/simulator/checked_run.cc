@@ -65,7 +65,7 @@ std::size_t CheckedRun::CountOpenTokens() const {
   std::size_t count = 0;
   for (int machine = 0; machine < cluster.GetConfig().GetMachineCount(); ++machine) {
     const SimulatedProcess* process = cluster.FindProcess(machine);
-    if (process != nullptr) count += process->GetNode().GetStatus().open_token_count;
+    if (process != nullptr) count += process->GetOpenTokenCount();
   }
   return count;
 }

@@ -61,7 +61,6 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
       options.log_limits.retention_time = 0s;
     }
   }
-  if (scheduler.DrawBool(0.5)) options.max_shard_delay = scheduler.DrawLogUniform(100us, 30ms);
   return options;
 }
 
@@ -165,7 +164,8 @@ std::string RandomSetup::Describe() const {
   std::string text = fmt::format(
       "{}, focus={} torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} "
       "window={} "
-      "copies={} retain={} fsync={} max_tokens={} model_ids={} unbounded_timeouts={} "
+      "copies={} retain={} fsync={} data_threads={} max_tokens={} model_ids={} "
+      "unbounded_timeouts={} "
       "caller_faults={} rebalance_slots={}",
       has_single_fault ? "single fault" : "overlapping faults",
       std::array{"none", "jobs", "workers", "storage"}[static_cast<int>(focus)],
@@ -173,8 +173,8 @@ std::string RandomSetup::Describe() const {
       FormatLinkRate(config.link_bytes_per_second), config.expert_count,
       FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size, config.layer_count,
       config.GetWindow(), config.copy_count, config.GetRetainedStepCount(/*is_job_live=*/true),
-      config.fsync, max_token_count, has_model_ids, has_unbounded_timeouts,
-      caller_fault_probability, config.rebalance_slot_count);
+      config.fsync, config.data_thread_count, max_token_count, has_model_ids,
+      has_unbounded_timeouts, caller_fault_probability, config.rebalance_slot_count);
   for (std::size_t group = 0; group < groups.size(); ++group) {
     text += ", group";
     for (const ProcessSetup& process : processes) {
@@ -204,6 +204,10 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
                              1, 1};
   }
   RandomSetup setup{DrawConfig(scheduler, *shape, focus), DrawOptions(scheduler, focus), focus};
+  if (scheduler.DrawBool(0.5)) {
+    setup.config.data_thread_count = scheduler.DrawChoice<int>({2, 3});
+    setup.options.max_shard_delay = scheduler.DrawLogUniform(100us, 30ms);
+  }
   const int machine_count = setup.config.GetMachineCount();
   const bool is_small = machine_count <= kSmallMachineCount;
   // Of two machines, the one without the fault can be the one that is evicted.

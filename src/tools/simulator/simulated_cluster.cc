@@ -25,14 +25,8 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, ClusterConfig config,
 
 LinkByteCounts SimulatedCluster::GetLinkByteCounts(LinkId link) const {
   LinkByteCounts total = ended_process_counts_[link];
-  if (const SimulatedProcess* process = FindProcess(GetSender(link))) {
-    const LinkByteCounts counts = process->GetNode().GetLinkByteCounts(GetPort(link));
-    total.control_bytes += counts.control_bytes;
-    total.dispatch_bytes += counts.dispatch_bytes;
-    total.combine_bytes += counts.combine_bytes;
-    total.storage_bytes += counts.storage_bytes;
-    total.dispatch_record_count += counts.dispatch_record_count;
-  }
+  if (const SimulatedProcess* process = FindProcess(GetSender(link)))
+    total += process->GetLinkByteCounts(GetPort(link));
   return total;
 }
 

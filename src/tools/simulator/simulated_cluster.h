@@ -25,7 +25,8 @@ struct SimulationOptions {
   Duration max_sync_delay{};
   Duration record_time{};  // That a node needs for each record that it sends on a link.
   LogLimits log_limits;
-  Duration max_shard_delay{};  // As in NodeOptions.
+  // Of a batch between a node and one of its planes, and in addition of a plane's frame.
+  Duration max_shard_delay{};
 };
 
 // A moment in the work of one machine at which a fault can be injected.

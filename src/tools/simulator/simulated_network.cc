@@ -18,9 +18,10 @@ SimulatedNetwork::SimulatedNetwork(SimulatedCluster& cluster)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       topology_(cluster.GetConfig().topology),
-      wires_(topology_.GetLinkIdCount()) {}
+      wires_(topology_.GetLinkIdCount(),
+             Wire{std::vector<OrderedChannel>(1 + cluster.GetConfig().GetPlaneCount())}) {}
 
-void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, Bytes bytes,
+void SimulatedNetwork::SendFrame(LinkId link, int connection, std::uint32_t session, Bytes bytes,
                                  Time departure_time) {
   Wire& wire = wires_[link];
   if (session != wire.session) return;
@@ -36,12 +37,12 @@ void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, Bytes bytes
   }
   if (scheduler_.DrawBool(cluster_.GetOptions().split_probability)) {
     const auto middle = bytes.begin() + static_cast<int>(scheduler_.DrawIndex(bytes.size()));
-    receiver->DeliverLinkBytes(DrawArrivalTime(link, departure_time), end.port, session,
-                               {bytes.begin(), middle});
+    receiver->DeliverLinkBytes(DrawArrivalTime(link, connection, departure_time), end.port,
+                               connection, session, {bytes.begin(), middle});
     bytes.erase(bytes.begin(), middle);
   }
-  receiver->DeliverLinkBytes(DrawArrivalTime(link, departure_time), end.port, session,
-                             std::move(bytes));
+  receiver->DeliverLinkBytes(DrawArrivalTime(link, connection, departure_time), end.port,
+                             connection, session, std::move(bytes));
 }
 
 void SimulatedNetwork::CloseConnection(LinkId link, std::uint32_t session) {
@@ -87,13 +88,19 @@ void SimulatedNetwork::ResetConnection(LinkId link) {
 }
 
 void SimulatedNetwork::StallLink(LinkId link, Duration duration) {
-  wires_[link].channel.ReserveArrivalTime(scheduler_.GetTime() + duration);
+  DelayConnections(link, scheduler_.GetTime() + duration);
 }
 
-Time SimulatedNetwork::DrawArrivalTime(LinkId link, Time departure_time) {
+void SimulatedNetwork::DelayConnections(LinkId link, Time time) {
+  for (OrderedChannel& channel : wires_[link].channels) channel.ReserveArrivalTime(time);
+}
+
+Time SimulatedNetwork::DrawArrivalTime(LinkId link, int connection, Time departure_time) {
   const SimulationOptions& options = cluster_.GetOptions();
-  return wires_[link].channel.ReserveArrivalTime(
-      std::max(scheduler_.GetTime(), departure_time) + options.link_latency +
+  const Duration shard_delay =
+      connection > 0 ? DrawShardDelay(scheduler_, options.max_shard_delay) : Duration{};
+  return wires_[link].channels[connection].ReserveArrivalTime(
+      std::max(scheduler_.GetTime(), departure_time) + shard_delay + options.link_latency +
       cluster_.GetConfig().link_latency + scheduler_.DrawDuration(options.link_jitter));
 }
 
@@ -127,7 +134,9 @@ void SimulatedNetwork::AttemptHandshake(LinkId link) {
     wire.is_open = true;
     wire.has_lost_bytes = false;
     const Endpoint end = topology_.GetEndpoint(direction);
-    cluster_.FindProcess(end.machine)->DeliverLinkUp(DrawArrivalTime(direction), end.port, session);
+    const Time time = DrawArrivalTime(direction);
+    DelayConnections(direction, time);
+    cluster_.FindProcess(end.machine)->DeliverLinkUp(time, end.port, session);
   }
 }
 

@@ -16,7 +16,8 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(SimulatedCluster& cluster);
 
   // Called by the process at the sending end of `link`.
-  void SendFrame(LinkId link, std::uint32_t session, Bytes bytes, Time departure_time);
+  void SendFrame(LinkId link, int connection, std::uint32_t session, Bytes bytes,
+                 Time departure_time);
   void CloseConnection(LinkId link, std::uint32_t session);
 
   // The machine's process has started or resumed.
@@ -35,7 +36,7 @@ class SimulatedNetwork {
 
  private:
   struct Wire {
-    OrderedChannel channel;
+    std::vector<OrderedChannel> channels;  // Of each connection.
     double fraction = 1;
     std::uint32_t session = 0;  // Of the latest handshake.
     bool is_open = false;       // The sending end has not closed that session.
@@ -44,7 +45,8 @@ class SimulatedNetwork {
     bool is_connecting = false;
   };
 
-  [[nodiscard]] Time DrawArrivalTime(LinkId link, Time departure_time = {});
+  [[nodiscard]] Time DrawArrivalTime(LinkId link, int connection = 0, Time departure_time = {});
+  void DelayConnections(LinkId link, Time time);
   void SendClose(LinkId link);
   void ScheduleHandshake(LinkId link);
   void AttemptHandshake(LinkId link);

@@ -52,9 +52,26 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
       node_(cluster.GetConfig(),
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
-             .log_limits = cluster.GetOptions().log_limits,
-             .max_shard_delay = cluster.GetOptions().max_shard_delay},
-            *this, disk, scheduler_.GetTime()) {}
+             .log_limits = cluster.GetOptions().log_limits},
+            *this, disk, scheduler_.GetTime()) {
+  for (int index = 0; index < cluster.GetConfig().GetPlaneCount(); ++index) {
+    planes_.emplace_back(cluster.GetConfig(), machine, index, node_, scheduler_,
+                         cluster.GetOptions().max_shard_delay);
+  }
+  for (Link& link : links_) link.counters.resize(1 + planes_.size());
+}
+
+LinkByteCounts SimulatedProcess::GetLinkByteCounts(Port port) const {
+  LinkByteCounts counts = node_.GetLinkByteCounts(port);
+  for (const SimulatedPlane& plane : planes_) counts += plane.GetPlane().GetLinkByteCounts(port);
+  return counts;
+}
+
+std::size_t SimulatedProcess::GetOpenTokenCount() const {
+  std::size_t count = planes_.empty() ? node_.GetStatus().open_token_count : 0;
+  for (const SimulatedPlane& plane : planes_) count += plane.GetPlane().GetOpenTokenCount();
+  return count;
+}
 
 void SimulatedProcess::SetPaused(bool is_paused) {
   is_paused_ = is_paused;
@@ -79,10 +96,12 @@ void SimulatedProcess::DeliverLinkUp(Time time, Port port, std::uint32_t session
   });
 }
 
-void SimulatedProcess::DeliverLinkBytes(Time time, Port port, std::uint32_t session, Bytes bytes) {
-  DeliverInput(time, [this, port, session, bytes = std::move(bytes)] {
+void SimulatedProcess::DeliverLinkBytes(Time time, Port port, int connection, std::uint32_t session,
+                                        Bytes bytes) {
+  DeliverInput(time, [this, port, connection, session, bytes = std::move(bytes)] {
     Link& link = links_[port];
     if (link.session != session) return;
+    if (connection > 0) return planes_[connection - 1].AddLinkBytes(port, session, bytes);
     link.unconsumed_bytes = ConsumeBytes(
         std::move(link.unconsumed_bytes), bytes,
         [&](ByteView input) { return node_.HandleLinkBytes(port, input, scheduler_.GetTime()); });
@@ -92,6 +111,12 @@ void SimulatedProcess::DeliverLinkBytes(Time time, Port port, std::uint32_t sess
 void SimulatedProcess::DeliverLinkDown(Time time, Port port, std::uint32_t session) {
   DeliverInput(time, [this, port, session] {
     if (links_[port].session != session) return;
+    // Any of the connections may be the one that fails.
+    if (!planes_.empty() && scheduler_.DrawBool(0.5)) {
+      ShardPlane& plane = planes_[scheduler_.DrawIndex(planes_.size())].GetPlane();
+      if (plane.GetSession(port) == session)
+        return plane.HandleLinkDown(port, scheduler_.GetTime());
+    }
     ResetLink(port);
     node_.HandleLinkDown(port, scheduler_.GetTime());
   });
@@ -228,7 +253,9 @@ void SimulatedProcess::RunRound() {
   try {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
     if (now >= disk.GetNextCompletionTime()) node_.HandleDiskEvent();
+    for (SimulatedPlane& plane : planes_) plane.DeliverOutput();
     node_.Poll(now);
+    for (SimulatedPlane& plane : planes_) plane.RunRound();
     busy_end_time_ = now;
     // A node that needs time for its records reads its input between two frames of a port.
     for (bool has_sent = true; std::exchange(has_sent, false) && busy_end_time_ == now;) {
@@ -239,9 +266,11 @@ void SimulatedProcess::RunRound() {
     return;
   }
   for (Port port = 0; port < kPortCount; ++port) {
-    if (node_.GetQueuedBytes(port) == 0) continue;
+    if (!FindSendingConnection(port)) continue;
     next_time = std::min(next_time, links_[port].wire.GetRefillTime());
   }
+  for (const SimulatedPlane& plane : planes_)
+    next_time = std::min(next_time, plane.GetNextDeadline());
   next_time = std::min({next_time, node_.GetNextDeadline(), disk.GetNextCompletionTime()});
   WakeAt(std::max(now + kMinRoundInterval, next_time));
 
@@ -252,7 +281,8 @@ void SimulatedProcess::RunRound() {
   if (status.decided_step_count != previous_status.decided_step_count) {
     cluster_.ReachPoint(ProtocolPoint::kOutcomeAdopted, machine_);
   }
-  if (status.open_token_count > 0) cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
+  if ((planes_.empty() ? status.open_token_count : GetOpenTokenCount()) > 0)
+    cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
   if (status.root == machine_ &&
       (!status.result_counts || status.result_counts->under_replicated_count > 0)) {
     cluster_.ReachPoint(ProtocolPoint::kRepairing, machine_);
@@ -262,20 +292,44 @@ void SimulatedProcess::RunRound() {
   }
 }
 
+LinkEndpoint& SimulatedProcess::GetEndpoint(int connection) {
+  if (connection == 0) return node_;
+  return planes_[connection - 1].GetPlane();
+}
+
+std::optional<int> SimulatedProcess::FindSendingConnection(Port port) {
+  const int count = static_cast<int>(1 + planes_.size());
+  for (int offset = 0; offset < count; ++offset) {
+    const int connection = (links_[port].next_connection + offset) % count;
+    if (GetEndpoint(connection).GetQueuedBytes(port) > 0) return connection;
+  }
+  return std::nullopt;
+}
+
 bool SimulatedProcess::TransmitFrame(Port port) {
   const Time now = scheduler_.GetTime();
   Link& link = links_[port];
-  if (link.wire.GetRefillTime() > now || node_.GetQueuedBytes(port) == 0) return false;
-  const Frame frame = node_.FillFrame(port, link.wire.GetFrameBudget(), now);
+  if (link.wire.GetRefillTime() > now) return false;
+  const std::optional<int> connection = FindSendingConnection(port);
+  if (!connection) return false;
+  link.next_connection = *connection + 1;
+  LinkEndpoint& endpoint = GetEndpoint(*connection);
+  const Frame frame = endpoint.FillFrame(port, link.wire.GetFrameBudget(), now);
   if (frame.size == 0) return false;
   Bytes bytes = ConcatenateBytes(frame.parts);
   if (const Duration record_time = cluster_.GetOptions().record_time; record_time > Duration()) {
     busy_end_time_ += record_time * CountRecords(bytes);
   }
+  const Duration previous_busy_time = link.wire.GetCounters().busy_time;
   const Time departure_time = link.wire.QueueFrame(frame.size, busy_end_time_);
-  cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session, std::move(bytes),
-                                  departure_time);
-  if (!link.wire.IsUnlimited()) node_.HandleInterfaceCounters(port, link.wire.GetCounters());
+  const std::uint32_t session =
+      *connection == 0 ? link.session : planes_[*connection - 1].GetPlane().GetSession(port);
+  cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), *connection, session,
+                                  std::move(bytes), departure_time);
+  InterfaceCounters& counters = link.counters[*connection];
+  counters.transmitted_bytes += frame.size;
+  counters.busy_time += link.wire.GetCounters().busy_time - previous_busy_time;
+  if (!link.wire.IsUnlimited()) endpoint.HandleInterfaceCounters(port, counters);
   return true;
 }
 

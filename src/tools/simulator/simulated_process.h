@@ -8,6 +8,7 @@
 
 #include "node/node.h"
 #include "tools/simulator/scheduler.h"
+#include "tools/simulator/simulated_plane.h"
 #include "tools/simulator/simulated_wire.h"
 
 namespace hulmesh {
@@ -37,6 +38,9 @@ class SimulatedProcess final : public NodeEnvironment,
   SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk);
 
   [[nodiscard]] const Node& GetNode() const { return node_; }
+  // These two include the planes.
+  [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
+  [[nodiscard]] std::size_t GetOpenTokenCount() const;
   [[nodiscard]] LinkMonitor& GetLinkMonitor() { return node_.GetLinkMonitor(); }
   [[nodiscard]] MachineId GetMachine() const { return machine_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
@@ -46,7 +50,8 @@ class SimulatedProcess final : public NodeEnvironment,
 
   // Each of these runs in the process's next round after `time`.
   void DeliverLinkUp(Time time, Port port, std::uint32_t session);
-  void DeliverLinkBytes(Time time, Port port, std::uint32_t session, Bytes bytes);
+  // A link's connection 0 is the node's, and the others are those of its planes.
+  void DeliverLinkBytes(Time time, Port port, int connection, std::uint32_t session, Bytes bytes);
   void DeliverLinkDown(Time time, Port port, std::uint32_t session);
   void DeliverClientBytes(Time time, ConnectionId client, Bytes bytes);
   void DeliverClientClose(Time time, ConnectionId client);
@@ -62,6 +67,8 @@ class SimulatedProcess final : public NodeEnvironment,
     SimulatedWire wire;
     std::uint32_t session = 0;  // 0 while the link is down.
     Bytes unconsumed_bytes;
+    std::vector<InterfaceCounters> counters;  // Of each connection.
+    int next_connection = 0;                  // They take turns on the wire.
   };
   struct Client {
     std::shared_ptr<SimulatedSocket> socket;
@@ -83,6 +90,9 @@ class SimulatedProcess final : public NodeEnvironment,
   void RunRound();
   // Sends at most one frame, and returns whether it did.
   bool TransmitFrame(Port port);
+  [[nodiscard]] LinkEndpoint& GetEndpoint(int connection);
+  // Returns the next connection of `port` with queued bytes.
+  [[nodiscard]] std::optional<int> FindSendingConnection(Port port);
 
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
@@ -94,6 +104,7 @@ class SimulatedProcess final : public NodeEnvironment,
   Time wake_time_ = kNever;
   Time busy_end_time_{};  // Until then, the process works on the records that it has sent.
   Node node_;
+  std::deque<SimulatedPlane> planes_;
 };
 
 }  // namespace hulmesh

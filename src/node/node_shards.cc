@@ -1,0 +1,98 @@
+#include "node/node_shards.h"
+
+namespace hulmesh {
+
+NodeShards::NodeShards(const ShardContext& inline_context, BytesRetainer retain_bytes)
+    : retain_bytes_(std::move(retain_bytes)) {
+  if (inline_context.config.data_thread_count == 1) inline_.emplace(inline_context);
+  planes_.resize(inline_context.config.GetPlaneCount());
+}
+
+std::vector<ShardChannel*> NodeShards::ListChannels() {
+  std::vector<ShardChannel*> channels;
+  if (inline_) channels.push_back(&inline_->channel);
+  for (PlaneChannel& plane : planes_) channels.push_back(&plane);
+  return channels;
+}
+
+void NodeShards::HandleExpertReply(ConnectionId connection, ByteView body) {
+  const auto reply = Decode<ExpertReply>(body);
+  if (inline_) return inline_->shard.HandleExpertReply(connection, reply);
+  const std::uint64_t index = (reply.request_id & ~ShardContext::kTwoCallRequestFlag) >>
+                              ShardContext::kLocalRequestIdBitCount;
+  if (index >= planes_.size()) return;  // A shard also ignores a request id that it does not know.
+  std::shared_ptr<const void> owner = retain_bytes_(connection);
+  if (owner == nullptr) {
+    const auto copy = std::make_shared<Bytes>(body.begin(), body.end());
+    body = *copy;
+    owner = copy;
+  }
+  planes_[index].input.emplace_back(
+      plane_input::ExpertReplyBody{connection, body, std::move(owner)});
+}
+
+void NodeShards::HandleExpertCallsEnded(ConnectionId connection) {
+  if (inline_) inline_->shard.HandleExpertCallsEnded(connection);
+  BroadcastInput(plane_input::ExpertCallsEnded{connection});
+}
+
+void NodeShards::Poll() {
+  if (inline_) inline_->channel.Poll();
+}
+
+Time NodeShards::GetNextDeadline() const {
+  return inline_ ? inline_->channel.GetNextDeadline() : kNever;
+}
+
+StepProgress NodeShards::GetProgress() const {
+  return inline_ ? inline_->shard.GetProgress() : StepProgress{};
+}
+
+bool NodeShards::HasStepInFlight() const { return inline_ && inline_->shard.HasStepInFlight(); }
+
+bool NodeShards::HasUrgentEvents() const {
+  return inline_ ? inline_->channel.HasUrgentEvents()
+                 : std::ranges::any_of(planes_, &PlaneChannel::HasUrgentEvents);
+}
+
+std::size_t NodeShards::GetOpenTokenCount() const {
+  std::size_t count = inline_ ? inline_->shard.GetOpenTokenCount() : 0;
+  for (const PlaneChannel& plane : planes_) count += plane.counters.open_token_count;
+  return count;
+}
+
+void NodeShards::BroadcastInput(const PlaneInput& input) {
+  for (PlaneChannel& plane : planes_) plane.input.push_back(input);
+}
+
+std::vector<PlaneInput> NodeShards::TakeInput(int index) {
+  return std::exchange(planes_.at(index).input, {});
+}
+
+void NodeShards::AddEvent(int index, ShardEvent event) {
+  planes_.at(index).events.push_back(std::move(event));
+}
+
+void NodeShards::SetCounters(int index, plane_output::Counters counters) {
+  planes_.at(index).counters = std::move(counters);
+}
+
+InterfaceCounters NodeShards::AddInterfaceCounters(Port port,
+                                                   InterfaceCounters own_counters) const {
+  for (const PlaneChannel& plane : planes_) {
+    own_counters.transmitted_bytes += plane.counters.interfaces[port].transmitted_bytes;
+    own_counters.busy_time += plane.counters.interfaces[port].busy_time;
+  }
+  return own_counters;
+}
+
+std::vector<float> NodeShards::GetLinkWeights() const {
+  return planes_.empty() ? std::vector<float>() : planes_[0].counters.link_weights;
+}
+
+void NodeShards::PlaneChannel::ReceiveEvents(std::vector<ShardEvent>& output) {
+  std::ranges::move(events, std::back_inserter(output));
+  events.clear();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "dataplane/shard/local_shard_channel.h"
+#include "node/plane_messages.h"
+
+namespace hulmesh {
+
+// A Node's end of its shards: a single one that runs inline, or else the queues of its ShardPlanes.
+class NodeShards {
+ public:
+  using BytesRetainer = std::function<std::shared_ptr<const void>(ConnectionId)>;
+
+  // A single shard runs in `inline_context`. `retain_bytes` is NodeEnvironment::RetainClientBytes.
+  NodeShards(const ShardContext& inline_context, BytesRetainer retain_bytes);
+
+  [[nodiscard]] std::vector<ShardChannel*> ListChannels();
+  // Throws CorruptData.
+  void HandleExpertReply(ConnectionId connection, ByteView body);
+  void HandleExpertCallsEnded(ConnectionId connection);
+
+  // These concern only the inline shard.
+  void Poll();
+  [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] StepProgress GetProgress() const;
+  [[nodiscard]] bool HasStepInFlight() const;
+
+  [[nodiscard]] bool HasUrgentEvents() const;
+  [[nodiscard]] std::size_t GetOpenTokenCount() const;
+
+  // These concern only the planes.
+  [[nodiscard]] bool HasPlanes() const { return !planes_.empty(); }
+  void SendInput(int index, PlaneInput input) {
+    planes_.at(index).input.push_back(std::move(input));
+  }
+  void BroadcastInput(const PlaneInput& input);
+  [[nodiscard]] std::vector<PlaneInput> TakeInput(int index);
+  void AddEvent(int index, ShardEvent event);
+  void SetCounters(int index, plane_output::Counters counters);
+  // Returns the sum of `own_counters` and those of all planes.
+  [[nodiscard]] InterfaceCounters AddInterfaceCounters(Port port,
+                                                       InterfaceCounters own_counters) const;
+  // Returns those of the first plane, or nothing before its first report as a root.
+  [[nodiscard]] std::vector<float> GetLinkWeights() const;
+
+ private:
+  struct InlineShard {
+    explicit InlineShard(const ShardContext& context)
+        : shard(context), channel(shard, context.now) {}
+
+    DataShard shard;
+    LocalShardChannel channel;
+  };
+  struct PlaneChannel final : ShardChannel {
+    void SendCommand(ShardCommand command) override { input.emplace_back(std::move(command)); }
+    [[nodiscard]] bool HasUrgentEvents() const override { return !events.empty(); }
+    void ReceiveEvents(std::vector<ShardEvent>& output) override;
+
+    std::vector<PlaneInput> input;
+    std::vector<ShardEvent> events;
+    plane_output::Counters counters;
+  };
+
+  const BytesRetainer retain_bytes_;
+  std::optional<InlineShard> inline_;
+  std::vector<PlaneChannel> planes_;
+};
+
+}  // namespace hulmesh

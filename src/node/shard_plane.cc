@@ -1,0 +1,205 @@
+#include "node/shard_plane.h"
+
+#include "node/node.h"
+#include "node/router_polling.h"
+
+namespace hulmesh {
+namespace {
+
+ClusterConfig MakePlaneConfig(ClusterConfig config) {
+  config.link_bytes_per_second /= config.data_thread_count;
+  return config;
+}
+
+}  // namespace
+
+ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard_index,
+                       MemoryAdmission& memory, Time now)
+    : config_(MakePlaneConfig(config)),
+      shard_index_(shard_index),
+      now_(now),
+      transport_(config_, machine, *this),
+      router_(MakeRouter(config_, machine)),
+      shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_}) {}
+
+void ShardPlane::ApplyInput(PlaneInput input, Time now) {
+  now_ = now;
+  has_unreported_work_ = true;
+  std::visit([this]<typename Input>(Input& content) { Apply(std::move(content)); }, input);
+}
+
+void ShardPlane::Apply(ShardCommand command) {
+  has_snapshot_ = has_new_command_ = true;
+  if (const auto* installation = std::get_if<shard_command::InstallSnapshot>(&command))
+    is_worker_paused_ = installation->snapshot->worker.is_paused;
+  shard_.ApplyCommand(std::move(command));
+}
+
+void ShardPlane::Apply(const plane_input::BeginEpoch& input) {
+  is_member_ = input.is_member;
+  is_root_ = is_member_ && !input.position.parent_port;
+  transport_.BeginEpoch(input.record, is_member_);
+  if (!is_member_) return;
+  link_capacities_ = input.view.link_capacities;
+  transport_.SetView(input.view);
+  router_->BeginEpoch(input.view, input.position);
+}
+
+void ShardPlane::Apply(const plane_input::SetView& input) {
+  if (std::exchange(link_capacities_, input.view.link_capacities) != input.view.link_capacities)
+    transport_.SetView(input.view);
+  router_->SetView(input.view);
+}
+
+void ShardPlane::Apply(plane_input::SetPlacement input) {
+  router_->SetPlacement(std::move(input.placement));
+}
+
+void ShardPlane::Apply(const plane_input::SetLinkSession& input) {
+  links_[input.port] = {input.session};
+  transport_.HandleLinkDown(input.port);
+  if (input.session != 0) transport_.HandleLinkUp(input.port);
+}
+
+void ShardPlane::Apply(const plane_input::ExpertReplyBody& input) {
+  try {
+    shard_.HandleExpertReply(input.connection, Decode<ExpertReply>(input.body));
+  } catch (const CorruptData& error) {
+    output_.emplace_back(plane_output::ClientRefused{input.connection, error.what()});
+  }
+}
+
+void ShardPlane::Apply(const plane_input::ExpertCallsEnded& input) {
+  shard_.HandleExpertCallsEnded(input.connection);
+}
+
+void ShardPlane::Poll(Time now) {
+  now_ = now;
+  if (!has_snapshot_) return;
+  for (Port port = 0; port < kPortCount; ++port) ReleaseHeldFrames(port);
+  has_unreported_work_ |= shard_.HasStepInFlight();
+  shard_.Poll();
+  router_deadline_ = is_member_ ? PollRouter(*router_, transport_, now) : kNever;
+  ReportState();
+}
+
+void ShardPlane::ReportState() {
+  const bool is_due = has_unreported_work_ && now_ >= next_report_time_;
+  if (std::exchange(has_new_command_, false) || is_due || shard_.HasUrgentEvents()) {
+    shard_.TakeEvents(events_);
+    for (ShardEvent& event : events_) output_.emplace_back(std::move(event));
+    events_.clear();
+  }
+  if (!is_due) return;
+  has_unreported_work_ = false;
+  next_report_time_ = now_ + Node::kMaxBusyPollInterval;
+  output_.emplace_back(plane_output::Counters{
+      interfaces_, shard_.GetOpenTokenCount(),
+      is_root_ && shard_index_ == 0 ? router_->GetLinkWeights() : std::vector<float>()});
+}
+
+Time ShardPlane::GetNextDeadline() const {
+  if (!has_snapshot_) return kNever;
+  return std::min({shard_.GetNextDeadline(), router_deadline_,
+                   has_unreported_work_ ? next_report_time_ : kNever});
+}
+
+void ShardPlane::HandleLinkDown(Port port, Time /*now*/) {
+  FailLink(port, LogLevel::kDebug, "the connection has ended");
+}
+
+void ShardPlane::HandleLinkStalled(Port port, Time /*now*/) {
+  output_.emplace_back(plane_output::LinkStalled{port, GetSession(port)});
+}
+
+void ShardPlane::FailLink(Port port, LogLevel level, std::string reason) {
+  if (GetSession(port) == 0) return;
+  output_.emplace_back(plane_output::LinkFailed{port, GetSession(port), level, std::move(reason)});
+  Apply(plane_input::SetLinkSession{port, 0});
+}
+
+std::size_t ShardPlane::HandleLinkBytes(Port port, ByteView bytes, Time now) {
+  now_ = now;
+  has_unreported_work_ = true;
+  ReleaseHeldFrames(port);
+  if (GetSession(port) == 0) return bytes.size();
+  try {
+    return HandleOrHoldFrames(port, bytes);
+  } catch (const CorruptData& error) {
+    FailLink(port, LogLevel::kWarning, error.what());
+    return bytes.size();
+  }
+}
+
+// Frames can overtake two inputs of the Node: the record of their epoch, and the heartbeat with
+// which a paused worker resumes. Their tokens would then be lost, or refused for no reason.
+std::size_t ShardPlane::HandleOrHoldFrames(Port port, ByteView bytes) {
+  std::uint64_t check_number = 0;
+  if (is_worker_paused_) {
+    check_number = ++requested_check_number_;
+    output_.emplace_back(plane_output::ClientCheckRequested{check_number});
+  }
+  std::size_t offset = 0;
+  while (const std::optional<ByteView> frame = FindFrame(bytes.subspan(offset))) {
+    offset += frame->size();
+    std::deque<HeldFrame>& held_frames = links_[port].held_frames;
+    if (held_frames.empty() && CanHandleFrame(*frame, check_number)) {
+      std::ignore = transport_.HandleLinkBytes(port, *frame);
+      continue;
+    }
+    // A corrupt epoch might never begin.
+    Require<CorruptData>(ComputeFrameChecksum(*frame) == ReadHeader<FrameHeader>(*frame).checksum,
+                         "frame of size={} fails its checksum", frame->size());
+    held_frames.push_back({Bytes(frame->begin(), frame->end()), check_number});
+  }
+  return offset;
+}
+
+bool ShardPlane::CanHandleFrame(ByteView frame, std::uint64_t check_number) const {
+  return ReadHeader<FrameHeader>(frame).epoch <= transport_.GetEpoch() &&
+         check_number <= answered_check_number_;
+}
+
+void ShardPlane::ReleaseHeldFrames(Port port) {
+  std::deque<HeldFrame>& frames = links_[port].held_frames;
+  try {
+    for (; !frames.empty() && CanHandleFrame(frames.front().bytes, frames.front().check_number);
+         frames.pop_front()) {
+      std::ignore = transport_.HandleLinkBytes(port, frames.front().bytes);
+    }
+  } catch (const CorruptData& error) {
+    FailLink(port, LogLevel::kWarning, error.what());
+  }
+}
+
+void ShardPlane::HandleInterfaceCounters(Port port, const InterfaceCounters& counters) {
+  interfaces_[port] = counters;
+  has_unreported_work_ = true;
+}
+
+void ShardPlane::HandleNeighborMessage(Port port, ByteView message) {
+  Require<CorruptData>(Reader(message).Take<ControlMessageType>() == ControlMessageType::kRouting,
+                       "a shard's connection has a control message that is not for its router");
+  if (is_member_) router_->HandleMessage(port, message.subspan(1), now_);
+}
+
+void ShardPlane::HandleUnicast(Channel channel, MachineId /*sender*/, ByteView /*message*/) {
+  throw CorruptData(
+      fmt::format("a shard's connection has a message of channel={}", static_cast<int>(channel)));
+}
+
+void ShardPlane::SendToClient(ConnectionId connection, ByteView messages) {
+  output_.emplace_back(
+      plane_output::ClientMessages{connection, Bytes(messages.begin(), messages.end())});
+}
+
+void ShardPlane::StoreResult(const SourceId& source, const TokenResult& result,
+                             const BackupPaths& paths) {
+  thread_local Bytes buffer;
+  StoredRow row = EncodeStoredRow(result, config_.compresses_rows, buffer);
+  const ByteView bytes = std::exchange(row.bytes, {});
+  output_.emplace_back(plane_output::EncodedResult{source, row, Bytes(bytes.begin(), bytes.end()),
+                                                   transport_.GetEpoch(), paths});
+}
+
+}  // namespace hulmesh

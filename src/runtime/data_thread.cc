@@ -1,0 +1,108 @@
+#include "runtime/data_thread.h"
+
+#include <pthread.h>
+
+#include "net/link/heartbeat_channel.h"
+#include "runtime/memory_trimmer.h"
+
+namespace hulmesh {
+
+DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
+                       const LinkSet& node_links)
+    : config_(config),
+      machine_(machine),
+      shard_index_(shard_index),
+      node_(node),
+      memory_(node.GetMemoryAdmission()),
+      node_links_(node_links),
+      thread_(std::bind_front(&DataThread::Run, this)) {}
+
+DataThread::~DataThread() {
+  thread_.request_stop();
+  Send({});
+}
+
+void DataThread::DeliverOutput(const PollSet& poll_set) {
+  if (has_failed_) std::rethrow_exception(failure_);
+  if (!poll_set.IsReadable(output_.GetEventDescriptor())) return;
+  const Time now = ReadClock();
+  for (PlaneOutput& output : output_.Receive())
+    node_.HandlePlaneOutput(shard_index_, std::move(output), now);
+}
+
+void DataThread::Send(Input input) {
+  std::vector<Input> batch;
+  batch.push_back(std::move(input));
+  input_.Send(std::move(batch));
+}
+
+void DataThread::SendConnection(PlaneConnection connection) { Send(std::move(connection)); }
+
+// An idle thread also gets input, so that its stall shows and it checks its connections' progress.
+void DataThread::SendInput(Time now) {
+  const Time stall_time = now - HeartbeatChannel::kMaxRoundInterval;
+  input_.WaitUntilReceived(stall_time);
+  std::vector<PlaneInput> input = node_.TakePlaneInput(shard_index_);
+  if (input.empty() && send_time_ > stall_time) return;
+  send_time_ = now;
+  Send(std::move(input));
+}
+
+void DataThread::RunTask(std::function<void(PlaneLinks&)> task) {
+  Task packaged_task(std::move(task));
+  std::future<void> result = packaged_task.get_future();
+  Send(std::move(packaged_task));
+  result.wait();
+  if (has_failed_) std::rethrow_exception(failure_);
+  result.get();
+}
+
+void DataThread::Run(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), fmt::format("data-{}", shard_index_).c_str());
+  try {
+    RunPlane(stop_token);
+  } catch (const std::exception&) {
+    failure_ = std::current_exception();
+    has_failed_ = true;
+  }
+  // The node's thread may wait for this one until it has seen the failure.
+  for (pollfd entry{input_.GetEventDescriptor().Get(), POLLIN}; !stop_token.stop_requested();) {
+    if (PollDescriptors({&entry, 1}, kNever)) std::ignore = input_.Receive();
+  }
+}
+
+void DataThread::RunPlane(const std::stop_token& stop_token) {
+  ShardPlane plane(config_, machine_, shard_index_, memory_, ReadClock());
+  PlaneLinks links(config_, node_links_, plane);
+  PollSet poll_set;
+  MemoryTrimmer trimmer(MemoryTrimmer::Scope::kThread);
+  const auto handle_input = [&](Input& input) {
+    if (auto* batch = std::get_if<std::vector<PlaneInput>>(&input)) {
+      const Time now = ReadClock();
+      for (PlaneInput& message : *batch) plane.ApplyInput(std::move(message), now);
+    } else if (auto* connection = std::get_if<PlaneConnection>(&input)) {
+      links.AddConnection(std::move(*connection));
+    } else if (auto* task = std::get_if<Task>(&input)) {
+      (*task)(links);
+    }
+  };
+  while (!stop_token.stop_requested()) {
+    poll_set.Clear();
+    poll_set.Add(input_.GetEventDescriptor());
+    links.AddTo(poll_set);
+    std::ignore = poll_set.WaitExactlyUntil(
+        std::min({plane.GetNextDeadline(), links.GetNextDeadline(), trimmer.GetNextDeadline()}));
+    if (poll_set.IsReadable(input_.GetEventDescriptor())) {
+      for (Input& input : input_.Receive()) handle_input(input);
+    }
+    std::size_t link_bytes = links.Receive(poll_set);
+    const Time now = ReadClock();
+    plane.Poll(now);
+    output_.Send(plane.TakeOutput());
+    link_bytes += links.Transmit(poll_set);
+    output_.Send(plane.TakeOutput());
+    trimmer.FinishRound(link_bytes, now);
+  }
+}
+
+}  // namespace hulmesh

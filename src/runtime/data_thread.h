@@ -1,0 +1,56 @@
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "io/mailbox.h"
+#include "net/link/plane_links.h"
+
+namespace hulmesh {
+
+// Runs one ShardPlane and its connections on a thread of their own, which constructs and destroys
+// them. All methods are for the node's thread.
+class DataThread {
+ public:
+  // The references must outlive the object.
+  DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
+             const LinkSet& node_links);
+  DataThread(const DataThread&) = delete;
+  DataThread& operator=(const DataThread&) = delete;
+  ~DataThread();
+
+  void AddTo(PollSet& poll_set) const { poll_set.Add(output_.GetEventDescriptor()); }
+  // Passes the plane's output to the node. Rethrows the exception that has ended the plane.
+  void DeliverOutput(const PollSet& poll_set);
+
+  void SendConnection(PlaneConnection connection);
+  // Passes the node's input to the plane. Blocks while the thread is stalled, so that the neighbors
+  // see the stall as one of the node's event loop.
+  void SendInput(Time now);
+  // Runs `task` on the thread, between two of its rounds, and waits for it.
+  void RunTask(std::function<void(PlaneLinks&)> task);
+
+ private:
+  using Task = std::packaged_task<void(PlaneLinks&)>;
+  // std::monostate only wakes the thread.
+  using Input = std::variant<std::monostate, std::vector<PlaneInput>, PlaneConnection, Task>;
+
+  void Send(Input input);
+  void Run(const std::stop_token& stop_token);
+  void RunPlane(const std::stop_token& stop_token);
+
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  const int shard_index_;
+  Node& node_;
+  MemoryAdmission& memory_;
+  const LinkSet& node_links_;
+  Mailbox<Input> input_;
+  Mailbox<PlaneOutput> output_;
+  Time send_time_{};            // Of the latest input.
+  std::exception_ptr failure_;  // Written once, before `has_failed_`.
+  std::atomic<bool> has_failed_ = false;
+  std::jthread thread_;  // Last, because it uses the other members.
+};
+
+}  // namespace hulmesh

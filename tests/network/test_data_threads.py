@@ -1,0 +1,125 @@
+"""Nodes with several data threads: equal bits, one rate and one fate for each link, and stalls."""
+
+import contextlib
+import ctypes
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from python_support import (
+    assert_results_equal,
+    combine_slot_terms,
+    exchange_until_no_rank_is_lost,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_ANY_THREAD = 0x40000000  # __WALL.
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_small_cluster("2x2x1", data_threads=3, hidden=2048, allow_faults=True) as cluster:
+        yield cluster
+
+
+def find_data_threads(cluster, machine):
+    pid = int((cluster.state_dir / f"machines/{machine}/pid").read_text().split()[0])
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    return [int(task.name) for task in tasks if (task / "comm").read_text().startswith("data-")]
+
+
+@contextlib.contextmanager
+def stop_thread(thread_id):
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
+        pytest.skip("ptrace is not permitted")
+    try:
+        assert ptrace(PTRACE_INTERRUPT, thread_id, None, None) == 0
+        os.waitpid(thread_id, WAIT_FOR_ANY_THREAD)
+        yield
+    finally:
+        ptrace(PTRACE_DETACH, thread_id, None, None)
+
+
+@pytest.mark.parametrize("token_count", [0, 1, 2, 200])
+def test_results_equal_the_reference_with_fewer_or_more_tokens_than_threads(cluster, token_count):
+    assert len(find_data_threads(cluster, 0)) == 3
+    with cluster.connect() as client:
+        batches = make_batches(client, token_count)
+        assert_results_equal(client.exchange(batches), batches)
+
+
+def test_workers_and_two_call_steps_get_the_requests_of_all_threads():
+    with start_small_cluster("2x2x1", data_threads=2, hidden=2048, expert_mode="client") as cluster:
+        with cluster.connect() as client:
+            batches = make_batches(client, 150)
+            result = combine_slot_terms(client, client.dispatch(batches))
+            assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+        with cluster.connect(expert_fn=run_scaling_expert) as client:
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+
+
+@pytest.mark.parametrize(
+    ("fault", "repair", "flags"),
+    [("cut_link", "restore_link", {"direction": "+x"}), ("kill", "restart", {})],
+)
+def test_all_connections_of_a_link_return_after_a_fault(cluster, fault, repair, flags):
+    with cluster.connect() as client:
+        batches = make_batches(client, 50)
+        cluster.inject_fault(fault, machine=3, **flags)
+        result = client.exchange(batches, allow_refused=True)
+        assert result.lost_ranks == ([3] if fault == "kill" else [])
+        cluster.inject_fault(repair, machine=3, **flags)
+        wait_for_member_count(cluster, 4)
+        assert_results_equal(exchange_until_no_rank_is_lost(client, batches), batches)
+
+
+def test_link_rate_and_counters_cover_all_connections(run_hulmesh, tmp_path):
+    run_hulmesh(
+        *("bench", "--torus=2x2x1", "--experts=16", "--top-k=4", "--tokens=500", "--steps=2"),
+        *("--link-rate=50Mbit", "--data-threads=3", "--json", tmp_path / "report.json"),
+    )
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["summary"]["kernel_counter_error"] < 0.01
+    assert report["summary"]["link_rate_fraction_max"] <= 1
+    for step in report["steps"]:
+        assert step["verified_count"] == step["token_count"]
+        assert step["links_per_token"] > 1
+
+
+def test_stalled_data_thread_stalls_its_node_until_it_resumes(cluster):
+    thread_id = find_data_threads(cluster, 2)[1]
+    pid = int((cluster.state_dir / "machines/2/pid").read_text().split()[0])
+
+    def is_event_loop_blocked():
+        """A running loop wakes up at least every 250 ms."""
+        counts = []
+        for _ in range(2):
+            lines = Path(f"/proc/{pid}/task/{pid}/status").read_text().splitlines()
+            counts.append([line for line in lines if "ctxt_switches" in line])
+            time.sleep(1)
+        return counts[0] == counts[1]
+
+    with cluster.connect() as client, ThreadPoolExecutor() as executor:
+        batches = make_batches(client, 50)
+        with stop_thread(thread_id):
+            wait_until(is_event_loop_blocked)
+            future = executor.submit(exchange_until_no_rank_is_lost, client, batches)
+        assert_results_equal(future.result(), batches)
+
+
+@pytest.mark.parametrize("thread_count", [0, 33])
+def test_rejects_thread_count_outside_its_range(run_hulmesh, tmp_path, thread_count):
+    process = run_hulmesh(
+        "up", "--state-dir", tmp_path, f"--data-threads={thread_count}", check=False
+    )
+    assert f"--data-threads={thread_count} is outside [1, 32]" in process.stderr
