@@ -321,7 +321,13 @@ pid_t SpawnProcess(const SpawnRequest& request) {
   // caller's death would leave an unknown process. The caller's handlers must not run in the child.
   std::vector<std::max_align_t> stack(4096);
   const SignalBlocker blocker;
-  const pid_t pid = clone(RunChild, &stack.back(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+#ifdef __SANITIZE_THREAD__
+  // The sanitizer stops tracking locks in a child, and so in a parent that shares its memory.
+  constexpr int kMemoryFlag = 0;
+#else
+  constexpr int kMemoryFlag = CLONE_VM;
+#endif
+  const pid_t pid = clone(RunChild, &stack.back(), kMemoryFlag | CLONE_VFORK | SIGCHLD, &context);
   const int error_number = pid < 0 ? errno : context.error_number;
   if (error_number != 0) {
     if (pid > 0) waitpid(pid, nullptr, 0);
