@@ -7,12 +7,11 @@ import secrets
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 
-from hulmesh._cluster_directory import ClusterDirectory, start_shared_cluster
+from hulmesh._cluster_directory import ClusterDirectory
+from hulmesh._model_cluster import start_model_cluster
 from hulmesh._rank_group import RankGroup
-from hulmesh.errors import InvalidArgument
 
 
 def get_rank_and_size(group: Any) -> tuple[int, int]:
@@ -65,32 +64,11 @@ def create_process_group() -> Any:
 def start_cluster(
     cleanup: contextlib.ExitStack, flags: dict[str, int], group: Any, size: int, replica_count: int
 ) -> Path:
-    expert_count = flags["experts"]
-    if not 1 <= replica_count <= size:
-        raise InvalidArgument(f"replicas={replica_count} is outside [1, {size} processes]")
     if size == 1:
         directory = ClusterDirectory()
         cleanup.callback(directory.remove)
         path = directory.path
     else:
         path = cleanup.enter_context(RankGroup(group, None).share_directory())
-    # Machine m has the experts of shards m, m + 1, and so on.
-    shards = np.full(size * -(-expert_count // size), -1)
-    shards[:expert_count] = np.arange(expert_count)
-    shards = shards.reshape(-1, size).T
-    row = np.hstack([np.roll(shards, -shift, axis=0) for shift in range(replica_count)])
-    start_shared_cluster(path / "state", size, row.ravel().tolist(), **flags)
+    start_model_cluster(path / "state", size, replica_count, **flags)
     return path / "state"
-
-
-def check_settings(settings: Any, flags: dict[str, int]) -> None:
-    actual_flags = {
-        "experts": settings.expert_count,
-        "top_k": settings.top_k,
-        "hidden": settings.hidden_size,
-        "layers": settings.layer_count,
-    }
-    for name, value in flags.items():
-        if actual_flags[name] != value:
-            flag = f"--{name.replace('_', '-')} {actual_flags[name]}"
-            raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")

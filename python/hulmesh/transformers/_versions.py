@@ -10,26 +10,25 @@ import uuid
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Self, TypeAlias
+from typing import Any, Self
 
 import safetensors.torch
-import torch
 
+from hulmesh._model_identity import (
+    HASHING_THREAD_COUNT,
+    Digests,
+    ExpertKey,
+    ExpertWeights,
+    compute_digest,
+    derive_model_id,
+    format_key,
+    hash_manifest,
+    verify_digest,
+)
 from hulmesh.errors import Error, InvalidArgument
-from hulmesh.transformers._weights import ExpertKey, ExpertWeights, WeightSource, format_key
+from hulmesh.transformers._weights import WeightSource
 
-Digests: TypeAlias = dict[ExpertKey, str]  # Hexadecimal SHA-256 values.
-
-_HASHING_THREAD_COUNT = 8  # Each has one expert in memory.
-_HASHING_BATCH_SIZE = 2 * _HASHING_THREAD_COUNT  # Experts.
-
-
-def compute_digest(weights: ExpertWeights) -> str:
-    digest = hashlib.sha256()
-    for name, tensor in sorted(weights.items()):
-        digest.update(f"{name} {tensor.dtype} {list(tensor.shape)}".encode())
-        digest.update(tensor.cpu().contiguous().view(torch.uint8).numpy())
-    return digest.hexdigest()
+_HASHING_BATCH_SIZE = 2 * HASHING_THREAD_COUNT  # Experts.
 
 
 def _compute_source_digests(source: WeightSource, keys: list[ExpertKey], store: Any) -> Digests:
@@ -38,7 +37,7 @@ def _compute_source_digests(source: WeightSource, keys: list[ExpertKey], store: 
     prefix = f"hulmesh/digests/{hashlib.sha256(source.identity.encode()).hexdigest()}"
     starts = range(0, len(keys), _HASHING_BATCH_SIZE)
     batches = [keys[start : start + _HASHING_BATCH_SIZE] for start in starts]
-    with ThreadPoolExecutor(_HASHING_THREAD_COUNT) as pool:
+    with ThreadPoolExecutor(HASHING_THREAD_COUNT) as pool:
 
         def get_batch_digests(index: int) -> list[str]:
             name = f"{prefix}/{index}"
@@ -53,15 +52,6 @@ def _compute_source_digests(source: WeightSource, keys: list[ExpertKey], store: 
             get_batch_digests(index)
         digests = [each for index in range(len(batches)) for each in get_batch_digests(index)]
     return dict(zip(keys, digests, strict=True))
-
-
-def _hash_manifest(model_id: str, digests: Digests) -> str:
-    return hashlib.sha256(json.dumps([model_id, sorted(digests.items())]).encode()).hexdigest()[:16]
-
-
-def _verify_digest(key: ExpertKey, weights: ExpertWeights, expected: str) -> None:
-    if (actual := compute_digest(weights)) != expected:
-        raise Error(f"the file of {format_key(key)} has digest={actual}; expected {expected}")
 
 
 def _format_file_name(digest: str, step: int) -> str:
@@ -92,7 +82,7 @@ class Version:
 
     @functools.cached_property
     def name(self) -> str:
-        return _hash_manifest(self.base_id, self.digests)
+        return hash_manifest(self.base_id, self.digests)
 
     @property
     def model_id(self) -> str:
@@ -148,7 +138,7 @@ class VersionDirectory:
             weights = safetensors.torch.load(path.read_bytes())
         except (OSError, safetensors.SafetensorError) as error:
             raise Error(f"{format_key(key)} cannot be read from {path}: {error}") from None
-        _verify_digest(key, weights, version.digests[key])
+        verify_digest(key, weights, version.digests[key])
         return weights
 
     def write_expert(self, digest: str, step: int, weights: ExpertWeights) -> None:
@@ -221,7 +211,7 @@ class VersionedWeights:
             raise Error(f"{format_key(key)} cannot move unless parallelize gets a checkpoint")
         weights = self.source.read_expert(*key)
         if key in self._source_digests:
-            _verify_digest(key, weights, self._source_digests[key])
+            verify_digest(key, weights, self._source_digests[key])
         return weights
 
     def save_expert(self, key: ExpertKey, weights: ExpertWeights, step: int) -> str | None:
@@ -260,7 +250,7 @@ def open_versioned_weights(
         expert_count = modules[0].expert_shapes["down_proj"][0]
         keys = list(itertools.product(range(len(modules)), range(expert_count)))
         digests = _compute_source_digests(source, keys, store)
-        model_id = f"{modules[0].config.model_type}-{_hash_manifest('', digests)}"
+        model_id = derive_model_id(modules[0].config.model_type, digests)
     version = Version(model_id, {})
     if directory is not None and version_name is not None:
         version = directory.read_version(model_id, version_name)

@@ -7,7 +7,7 @@ import uuid
 import weakref
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, Protocol, TypeAlias
+from typing import Any, Protocol
 
 import safetensors
 import torch
@@ -15,11 +15,8 @@ import transformers
 from transformers.conversion_mapping import get_model_conversion_mapping
 from transformers.core_model_loading import WeightRenaming
 
+from hulmesh._model_identity import ExpertKey, ExpertWeights, format_key
 from hulmesh.errors import Error, InvalidArgument
-
-ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
-# By the names of the experts module's parameters, without their first axis.
-ExpertWeights: TypeAlias = dict[str, torch.Tensor]
 
 _PARAMETER_NAMES = ("gate_up_proj", "up_proj", "down_proj")
 # The tensors that make up a parameter in checkpoints that store each expert by itself.
@@ -30,10 +27,6 @@ _PART_NAMES: dict[str, list[tuple[str, ...]]] = {
 }
 _EXPERT_KEY_PATTERN = r"\.experts\."
 _INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # By size.
-
-
-def format_key(key: ExpertKey) -> str:
-    return f"expert {key[1]} of MoE layer {key[0]}"
 
 
 def has_equal_bits(first: torch.Tensor, second: torch.Tensor) -> bool:

@@ -10,11 +10,11 @@ import torch
 from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
 
 from hulmesh._devices import resolve_device
+from hulmesh._model_cluster import check_settings
 from hulmesh.client import connect
 from hulmesh.errors import InvalidArgument
 from hulmesh.transformers._expert_parallelism import ExpertParallelism
 from hulmesh.transformers._launch import (
-    check_settings,
     create_process_group,
     get_cluster_flags,
     get_launch_id,

@@ -1,0 +1,37 @@
+"""Starts or checks the cluster of a model, given its sizes as flags of `hulmesh up`."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from hulmesh._cluster_directory import start_shared_cluster
+from hulmesh.errors import InvalidArgument
+
+
+def start_model_cluster(
+    state_dir: Path, machine_count: int, replica_count: int, **flags: int
+) -> None:
+    """Starts a cluster with a machine for each process, unless another process has."""
+    expert_count = flags["experts"]
+    if not 1 <= replica_count <= machine_count:
+        raise InvalidArgument(f"replicas={replica_count} is outside [1, {machine_count} processes]")
+    # Machine m has the experts of shards m, m + 1, and so on.
+    shards = np.full(machine_count * -(-expert_count // machine_count), -1)
+    shards[:expert_count] = np.arange(expert_count)
+    shards = shards.reshape(-1, machine_count).T
+    row = np.hstack([np.roll(shards, -shift, axis=0) for shift in range(replica_count)])
+    start_shared_cluster(state_dir, machine_count, row.ravel().tolist(), **flags)
+
+
+def check_settings(settings: Any, flags: dict[str, int]) -> None:
+    actual_flags = {
+        "experts": settings.expert_count,
+        "top_k": settings.top_k,
+        "hidden": settings.hidden_size,
+        "layers": settings.layer_count,
+    }
+    for name, value in flags.items():
+        if actual_flags[name] != value:
+            flag = f"--{name.replace('_', '-')} {actual_flags[name]}"
+            raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")

@@ -1,0 +1,138 @@
+"""Starts a cluster on this host and a vLLM server for each of its machines."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import torch
+
+from hulmesh._cluster_directory import ClusterDirectory
+from hulmesh.vllm import LOAD_FORMAT
+
+_POLL_INTERVAL_SECONDS = 0.2
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m hulmesh.vllm",
+        description=__doc__,
+        epilog="All other flags go to `vllm serve`.",
+        allow_abbrev=False,
+    )
+    parser.add_argument("model", help="a checkpoint's directory, or its name on Hugging Face")
+    parser.add_argument("--engines", type=int, required=True, help="number of engines")
+    parser.add_argument("--replicas", type=int, help="engines per expert (default: 2)")
+    parser.add_argument("--rebalance-slots", type=int, default=0, help="as for `hulmesh up`")
+    parser.add_argument("--host", default="127.0.0.1", help="address (default: 127.0.0.1)")
+    parser.add_argument("--port", type=int, default=8000, help="engine 0's port (default: 8000)")
+    arguments, vllm_flags = parser.parse_known_args()
+    if arguments.replicas is None:
+        arguments.replicas = min(arguments.engines, 2)
+    if not 1 <= arguments.replicas <= arguments.engines:
+        parser.error(f"--replicas {arguments.replicas} is outside [1, {arguments.engines} engines]")
+    arguments.vllm_flags = vllm_flags
+    return arguments
+
+
+def make_environment(rank: int, engine_count: int) -> dict[str, str]:
+    """Gives an engine one GPU, or its share of the cores."""
+    if (gpu_count := torch.cuda.device_count()) > 0:
+        names = os.environ.get("CUDA_VISIBLE_DEVICES", ",".join(map(str, range(gpu_count))))
+        return {**os.environ, "CUDA_VISIBLE_DEVICES": names.split(",")[rank % gpu_count]}
+    thread_count = max(len(os.sched_getaffinity(0)) // engine_count, 1)
+    # By default, each engine would bind its threads to the same cores.
+    return {
+        "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+        "OMP_NUM_THREADS": str(thread_count),
+        **os.environ,
+    }
+
+
+class EngineProcess:
+    """One `vllm serve` and its children, in a process group of their own."""
+
+    def __init__(self, arguments: argparse.Namespace, state_dir: Path, rank: int) -> None:
+        self.address = (arguments.host, arguments.port + rank)
+        self.is_ready = False
+        new_cluster = {
+            "machine_count": arguments.engines,
+            "replica_count": arguments.replicas,
+            "rebalance_slots": arguments.rebalance_slots,
+        }
+        options = {"state_dir": str(state_dir), "rank": rank, "new_cluster": new_cluster}
+        command = ["setpriv", "--pdeathsig", "TERM", sys.executable, "-m"]
+        command += ["vllm.entrypoints.cli.main", "serve", arguments.model, "--dtype=bfloat16"]
+        command += ["--enforce-eager", *arguments.vllm_flags, f"--load-format={LOAD_FORMAT}"]
+        command += [f"--model-loader-extra-config={json.dumps(options)}"]
+        command += [f"--host={self.address[0]}", f"--port={self.address[1]}"]
+        environment = make_environment(rank, arguments.engines)
+        self.process = subprocess.Popen(command, env=environment, stdout=2, start_new_session=True)
+
+    def kill_group(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal.SIGKILL)
+        self.process.wait()
+
+
+def is_listening(address: tuple[str, int]) -> bool:
+    """vLLM listens only once its engine has started."""
+    with contextlib.suppress(OSError), socket.create_connection(address, _POLL_INTERVAL_SECONDS):
+        return True
+    return False
+
+
+def supervise_engines(
+    arguments: argparse.Namespace, state_dir: Path, engines: dict[int, EngineProcess]
+) -> None:
+    """Restarts each engine that ends after it was ready. Exits if a first start fails, or if no
+    engine is left."""
+    restarted_ranks = set()
+    while engines:
+        for rank, engine in list(engines.items()):
+            if (exit_code := engine.process.poll()) is not None:
+                engines.pop(rank).kill_group()
+                if not engine.is_ready and rank not in restarted_ranks:
+                    sys.exit(f"engine {rank} has failed to start, with exit code {exit_code}")
+                print(f"engine {rank} has ended with exit code {exit_code}", flush=True)
+                if engine.is_ready:
+                    engines[rank] = EngineProcess(arguments, state_dir, rank)
+                    restarted_ranks.add(rank)
+            elif not engine.is_ready and is_listening(engine.address):
+                engine.is_ready = True
+                url = "http://{}:{}".format(*engine.address)
+                print(f"engine {rank} is ready at {url}, pid {engine.process.pid}", flush=True)
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    sys.exit("no engine is left")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    for port in range(arguments.port, arguments.port + arguments.engines):
+        # vLLM sets SO_REUSEPORT, so it would share the port with another vLLM server.
+        if is_listening((arguments.host, port)):
+            sys.exit(f"port {port} of {arguments.host} is in use; pass another --port")
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: sys.exit(0))
+    directory = ClusterDirectory()
+    state_dir = directory.path / "state"
+    engines: dict[int, EngineProcess] = {}
+    try:
+        print(f"state directory: {state_dir}", flush=True)
+        for rank in range(arguments.engines):
+            engines[rank] = EngineProcess(arguments, state_dir, rank)
+        supervise_engines(arguments, state_dir, engines)
+    finally:
+        for engine in engines.values():
+            engine.kill_group()
+        directory.remove()
+
+
+if __name__ == "__main__":
+    main()

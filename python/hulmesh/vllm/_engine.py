@@ -1,0 +1,157 @@
+"""Connects a vLLM worker process to its cluster, as a job and as the worker of one rank."""
+
+import functools
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from vllm.logger import init_logger
+from vllm.model_executor.layers.fused_moe.routed_experts import RoutedExperts
+from vllm.model_executor.layers.fused_moe.runner.moe_runner import MoERunner
+from vllm.model_executor.models.transformers.moe import TransformersMoERunner
+from vllm.utils.import_utils import resolve_obj_by_qualname
+
+from hulmesh._model_cluster import check_settings, start_model_cluster
+from hulmesh.client import Client, connect
+from hulmesh.errors import (
+    ClientRejected,
+    Error,
+    ExpertFailed,
+    InvalidArgument,
+    ResultExpired,
+)
+from hulmesh.vllm._expert_store import ExpertStore
+from hulmesh.vllm._layers import RemoteExperts, register_layers
+from hulmesh.vllm._loader import EngineOptions
+
+# A refusal comes at once, so repeating without a pause would occupy the nodes.
+_RETRY_INTERVAL_SECONDS = 0.05
+_PERMANENT_ERRORS = (ClientRejected, ExpertFailed, InvalidArgument, ResultExpired)
+# The methods of vLLM's worker that run kernels after its start.
+_KERNEL_METHOD_NAMES = ("execute_model", "sample_tokens", "execute_dummy_batch")
+
+_logger = init_logger("vllm.hulmesh")  # vLLM's handlers print only its own hierarchy.
+
+
+def _find_layers(model: Any) -> list[RemoteExperts]:
+    for name, module in model.named_modules():
+        is_replaced = isinstance(module, RemoteExperts)
+        is_known_runner = type(module) in (MoERunner, TransformersMoERunner)
+        if isinstance(module, RoutedExperts | MoERunner) and not (is_replaced or is_known_runner):
+            raise InvalidArgument(f"Hulmesh cannot replace {name}, a {type(module).__name__}")
+    layers = [module for module in model.modules() if isinstance(module, RemoteExperts)]
+    if not layers:
+        raise InvalidArgument("the model has no layer of routed experts")
+    for layer in layers:
+        layer.check_weights()
+    return layers
+
+
+def _get_cluster_flags(layers: list[RemoteExperts]) -> dict[str, int]:
+    sizes = {(each.global_num_experts, each.top_k, each.hidden_size) for each in layers}
+    if len(sizes) > 1:
+        raise InvalidArgument(f"the layers differ in (experts, top_k, hidden): {sorted(sizes)}")
+    experts, top_k, hidden = sizes.pop()
+    return {"experts": experts, "top_k": top_k, "hidden": hidden, "layers": len(layers)}
+
+
+class Engine:
+    """Created before the model, once in a process.
+
+    vLLM's kernels share scratch memory and global state, so two threads must not run them at once.
+    The engine's thread holds `_kernel_lock` during a pass, except while it waits for the cluster.
+    """
+
+    def __init__(self, config: Any, options: EngineOptions) -> None:
+        self._config = config
+        self._options = options
+        self._kernel_lock = threading.RLock()
+        self._client: Client | None = None
+        register_layers()
+
+    def attach_model(self, model: Any) -> None:
+        """Loads the rank's experts now, so that vLLM sizes its cache for the remaining memory."""
+        layers = _find_layers(model)
+        experts = self._get_initial_experts(_get_cluster_flags(layers))
+        self._store = ExpertStore(self._config, layers, self._kernel_lock)
+        self._store.preload_experts(experts)
+        for index, layer in enumerate(layers):
+            layer.exchange_tokens = functools.partial(self._exchange_tokens, index)
+        worker_class = resolve_obj_by_qualname(self._config.parallel_config.worker_cls)
+        for name in _KERNEL_METHOD_NAMES:
+            setattr(worker_class, name, self._wrap_kernel_method(getattr(worker_class, name)))
+        warm_up_model = worker_class.compile_or_warm_up_model
+
+        def warm_up_and_connect(worker: Any) -> Any:
+            result = warm_up_model(worker)
+            self._connect_worker(worker.device)
+            return result
+
+        worker_class.compile_or_warm_up_model = warm_up_and_connect
+
+    def _get_initial_experts(self, flags: dict[str, int]) -> list[list[int]]:
+        state_dir, rank = self._options.state_dir, self._options.rank
+        if self._options.new_cluster is not None:
+            start_model_cluster(Path(state_dir), **flags, **self._options.new_cluster)
+        with connect(state_dir) as observer:
+            check_settings(observer.settings, flags)
+            machine_count, placement = observer.settings.machine_count, observer.get_placement()
+        if type(rank) is not int or not 0 <= rank < machine_count:
+            raise InvalidArgument(f"rank={rank!r} is outside [0, {machine_count} machines)")
+        slots = (np.reshape(row, (machine_count, -1))[rank] for row in placement)
+        return [each[each >= 0].tolist() for each in slots]
+
+    def _wrap_kernel_method(self, method: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(method)
+        def call_with_lock(*arguments: Any, **options: Any) -> Any:
+            with self._kernel_lock:
+                return method(*arguments, **options)
+
+        return call_with_lock
+
+    def _connect_worker(self, device: Any) -> None:
+        rank, store = self._options.rank, self._store
+        self._client = connect(
+            self._options.state_dir,
+            [rank],
+            batched_expert_fn=store.run_experts,
+            load_fn=store.load_experts,
+            drop_fn=store.drop_experts,
+            model_id=store.model_id,
+            tensors=True,
+            device=None if device.type == "cpu" else device,
+        )
+        _logger.info("Hulmesh: rank=%d serves model_id=%s", rank, store.model_id)
+
+    def _exchange_tokens(self, layer: int, x: Any, topk_idx: Any, topk_weights: Any) -> Any:
+        if self._client is None:
+            # vLLM discards the outputs of its warm-up, which must not wait for other engines.
+            self._store.warm_up_kernel(layer, x)
+            return torch.zeros_like(x)
+        batch = (x, topk_idx, topk_weights)
+        if x.device.type != "cpu":  # They may be in a workspace that the experts' kernel reuses.
+            batch = (x.clone(), topk_idx.clone(), topk_weights.clone())
+        self._kernel_lock.release()
+        try:
+            return self._repeat_step(self._client, layer, batch)
+        finally:
+            self._kernel_lock.acquire()
+
+    def _repeat_step(self, client: Client, layer: int, batch: tuple[Any, Any, Any]) -> Any:
+        """Returns the early outputs, which are final. Has no limit: an exception would end the
+        engine, and with its experts gone, the other engines would follow."""
+        rank, logged_type = self._options.rank, None
+        while True:
+            try:
+                return client.submit({rank: batch}, layer).get_outputs()[rank].output
+            except _PERMANENT_ERRORS:
+                raise
+            except Error as error:
+                if type(error) is not logged_type:
+                    _logger.warning("Hulmesh: repeating layer=%d after: %s", layer, error)
+                logged_type = type(error)
+                time.sleep(_RETRY_INTERVAL_SECONDS)

@@ -1,0 +1,49 @@
+"""`vllm serve` joins a running cluster, with a model of vLLM's Transformers back end."""
+
+import json
+
+import torch
+import transformers
+from vllm_support import (
+    PROMPTS,
+    assert_equal_within_rounding,
+    complete_prompt,
+    make_environment,
+    save_tokenizer,
+    start_plain_server,
+)
+
+import hulmesh
+
+
+def test_engine_on_an_existing_cluster_answers_as_plain_vllm(tmp_path):
+    torch.manual_seed(0)
+    config = transformers.OlmoeConfig(
+        vocab_size=256,
+        hidden_size=128,
+        intermediate_size=64,
+        num_hidden_layers=2,
+        num_attention_heads=2,
+        num_experts=4,
+        num_experts_per_tok=2,
+        eos_token_id=0,
+        initializer_range=0.1,
+    )
+    model = save_tokenizer(tmp_path / "model")
+    transformers.OlmoeForCausalLM(config).to(torch.bfloat16).save_pretrained(model)
+    environment = make_environment(tmp_path)
+    sizes = {"experts": 4, "top_k": 2, "hidden": 128, "layers": 2}
+    with hulmesh.LocalCluster("2x1x1", expert_mode="client", replicas=2, **sizes) as cluster:
+        options = json.dumps({"state_dir": str(cluster.state_dir), "rank": 1})
+        flags = ("--load-format=hulmesh", f"--model-loader-extra-config={options}")
+        with (
+            start_plain_server(tmp_path, environment, model, *flags) as engine,
+            start_plain_server(tmp_path, environment, model) as plain,
+        ):
+            answers = []
+            for server in (engine, plain):
+                server.wait_for_port()
+                answers.append([complete_prompt(server.get_url(), each) for each in PROMPTS])
+    assert "rank=1 serves model_id=olmoe-" in engine.read_log()
+    assert "Hulmesh:" not in plain.read_log()
+    assert_equal_within_rounding(*answers)

@@ -1,0 +1,197 @@
+"""Three engines with two replicas of a small model answer as plain vLLM does, through faults."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from vllm_support import (
+    EXPERT_COUNT,
+    PROMPTS,
+    SOURCE_DIRECTORY,
+    TIMEOUT_SECONDS,
+    Server,
+    assert_equal_within_rounding,
+    complete_prompt,
+    make_environment,
+    save_random_checkpoint,
+    start_plain_server,
+    wait_until,
+)
+
+import hulmesh
+
+RANKS = (0, 1, 2)
+
+
+@pytest.fixture(scope="module")
+def checkpoint(tmp_path_factory):
+    return save_random_checkpoint(tmp_path_factory.mktemp("checkpoint"))
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory, checkpoint):
+    directory = tmp_path_factory.mktemp("servers")
+    environment = make_environment(directory)
+    with Server(directory, environment, "hulmesh.vllm", checkpoint, "--engines=3") as launcher:
+        with start_plain_server(directory, environment, checkpoint) as plain:
+            plain.wait_for_port()
+            plain_answers = [complete_prompt(plain.get_url(), each) for each in PROMPTS]
+        for rank in RANKS:
+            launcher.wait_for_pid(rank)
+        yield launcher, plain_answers
+    assert launcher.process.returncode == 0
+    assert not os.path.exists(launcher.get_state_dir())
+
+
+@pytest.fixture(scope="module")
+def launcher(servers):
+    return servers[0]
+
+
+@pytest.fixture(scope="module")
+def answers(launcher):
+    return [complete_prompt(launcher.get_url(), each) for each in PROMPTS]
+
+
+@pytest.fixture
+def send_requests(launcher, answers):
+    """Returns a context manager that keeps one request in flight on each of `ranks`. Every answer
+    must have the bits of `answers`. Its value waits until each rank has answered all prompts."""
+
+    @contextlib.contextmanager
+    def send_to_ranks(ranks):
+        counts, is_stopped = dict.fromkeys(ranks, 0), threading.Event()
+
+        def send_to_rank(rank):
+            while not is_stopped.is_set():
+                index = counts[rank] % len(PROMPTS)
+                tokens, values = complete_prompt(launcher.get_url(rank), PROMPTS[index])
+                assert tokens == answers[index][0]
+                np.testing.assert_array_equal(values, answers[index][1])
+                counts[rank] += 1
+
+        def wait_for_answers():
+            targets = {rank: count + len(PROMPTS) + 1 for rank, count in counts.items()}
+            wait_until(
+                lambda: (
+                    any(each.done() for each in futures)
+                    or all(counts[rank] >= targets[rank] for rank in ranks)
+                )
+            )
+
+        with ThreadPoolExecutor() as pool:
+            futures = [pool.submit(send_to_rank, rank) for rank in ranks]
+            try:
+                wait_for_answers()
+                yield wait_for_answers
+                wait_for_answers()
+            finally:
+                is_stopped.set()
+        for future in futures:
+            future.result()
+
+    return send_to_ranks
+
+
+@contextlib.contextmanager
+def pause_engine(launcher, rank):
+    pid = launcher.wait_for_pid(rank)
+    os.killpg(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.killpg(pid, signal.SIGCONT)
+
+
+def test_outputs_equal_those_of_plain_vllm_within_rounding(servers, answers):
+    assert_equal_within_rounding(answers, servers[1])
+
+
+def test_measurement_counts_the_tokens_of_all_engines(launcher):
+    command = [sys.executable, SOURCE_DIRECTORY / "tools" / "measure_serving.py"]
+    flags = ["--concurrency=4", "--requests=1", "--output-tokens=5"]
+    figures = json.loads(subprocess.check_output([*command, *map(launcher.get_url, RANKS), *flags]))
+    assert figures["token_count"] == 3 * 4 * 5
+    assert figures["p99_between_tokens_ms"] >= figures["p50_between_tokens_ms"]
+
+
+def test_no_request_fails_while_another_engine_is_paused(launcher, send_requests):
+    with send_requests([0, 2]) as wait_for_answers, pause_engine(launcher, 1):
+        wait_for_answers()
+    with send_requests(RANKS):
+        pass
+
+
+def test_no_request_fails_while_experts_move(launcher, send_requests):
+    random = np.random.default_rng(0)
+    state_dir = launcher.get_state_dir()
+    with send_requests(RANKS) as wait_for_answers, hulmesh.connect(state_dir) as client:
+        original = client.get_placement()
+        empty_machine = [[*range(EXPERT_COUNT), *[-1] * EXPERT_COUNT, *range(EXPERT_COUNT)]]
+        one_replica = [random.permutation(EXPERT_COUNT).tolist() for _ in range(2)]
+        for placement in (empty_machine, one_replica, original):
+            client.apply_placement(placement, timeout=TIMEOUT_SECONDS)
+            assert client.get_placement() == placement
+            wait_for_answers()
+
+
+def test_no_request_fails_during_a_rebalance(launcher, send_requests, run_hulmesh):
+    state_dir = launcher.get_state_dir()
+    with send_requests(RANKS) as wait_for_answers, hulmesh.connect(state_dir) as client:
+        original = client.get_placement()
+        run_hulmesh("place", "--state-dir", state_dir, "--slots", 18, "--apply")
+        assert client.get_placement() != original
+        wait_for_answers()
+        client.apply_placement(original, timeout=TIMEOUT_SECONDS)
+
+
+def test_changed_checkpoint_is_not_loaded(launcher, checkpoint, send_requests):
+    path = checkpoint / "model.safetensors"
+    contents = path.read_bytes()
+    start = 8 + int.from_bytes(contents[:8], "little")
+    with path.open("r+b", buffering=0) as file, hulmesh.connect(launcher.get_state_dir()) as client:
+        os.pwrite(file.fileno(), bytes(len(contents) - start), start)
+        try:
+            with pytest.raises(hulmesh.Error, match="has digest="):
+                client.apply_placement([[*range(EXPERT_COUNT)] * 3], timeout=TIMEOUT_SECONDS)
+            with send_requests(RANKS):
+                pass
+        finally:
+            os.pwrite(file.fileno(), contents, 0)
+
+
+def test_no_request_fails_while_a_node_restarts(launcher, send_requests, run_hulmesh):
+    flag = f"--state-dir={launcher.get_state_dir()}"
+    with send_requests(RANKS):
+        pid_path = Path(launcher.get_state_dir(), "machines", "0", "pid")
+        os.kill(int(pid_path.read_text().split()[0]), signal.SIGKILL)
+        wait_until(lambda: run_hulmesh("status", flag, "--check", check=False).returncode != 0)
+        run_hulmesh("up", flag)
+
+
+def test_no_request_fails_while_another_engine_is_killed_and_restarts(launcher, send_requests):
+    with send_requests([0, 1]) as wait_for_answers:
+        os.killpg(launcher.wait_for_pid(2), signal.SIGKILL)
+        wait_for_answers()
+    launcher.wait_for_pid(2, start_count=2)
+    # Some experts are now only on the new engine.
+    with pause_engine(launcher, 1), send_requests([0, 2]):
+        pass
+
+
+def test_request_waits_while_its_experts_have_no_engine(launcher, answers):
+    with ThreadPoolExecutor() as pool, pause_engine(launcher, 1):
+        warning_count = launcher.read_log().count("repeating layer")
+        with pause_engine(launcher, 2):
+            future = pool.submit(complete_prompt, launcher.get_url(), PROMPTS[-1])
+            wait_until(lambda: launcher.read_log().count("repeating layer") > warning_count)
+            assert not future.done()
+        np.testing.assert_array_equal(future.result()[1], answers[-1][1])
