@@ -1,5 +1,7 @@
 #include "node/components.h"
 
+#include "control/plane/suspects.h"
+
 namespace hulmesh {
 namespace {
 
@@ -93,9 +95,10 @@ void ControlAdapter::HandleEpochBegin() {
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, position);
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
-  node_.exchange.SetLinks({state.link_losses});
+  node_.exchange.SetLinks(MakeLinkSnapshot(state));
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
+  node_.store->AvoidHolders(FindDelayedMachines(state));
 }
 
 void ControlAdapter::HandleViewChanged() {
@@ -103,7 +106,8 @@ void ControlAdapter::HandleViewChanged() {
   node_.router->SetView(state.view);
   if (node_.shards.HasPlanes()) node_.shards.BroadcastInput(plane_input::SetView{state.view});
   node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
-  node_.exchange.SetLinks({state.link_losses});
+  node_.exchange.SetLinks(MakeLinkSnapshot(state));
+  node_.store->AvoidHolders(FindDelayedMachines(state));
 }
 
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {
@@ -134,6 +138,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .load_error = std::move(load_state.error),
           .oldest_placement_version = exchange.GetOldestPlacementVersion(),
           .has_step_in_flight = exchange.HasStepInFlight(),
+          .has_undecided_call = exchange.HasSource(),
           .has_slow_call = node_.jobs.HasSlowCall(),
           .is_etcd_short_of_space = node_.store->IsEtcdShortOfSpace(),
           .compute_load = exchange.GetComputeLoad(),

@@ -32,6 +32,7 @@ enum class ControlMessageType : std::uint8_t {
   kJobs,     // The node passes it to the job layer.
   kRouting,  // The node passes it to the router.
   kDemand,   // The node passes it to the collector of statistics.
+  kLinkProbe,
 };
 
 // A token that was sent over `link` in `epoch` or earlier may never be answered.
@@ -48,12 +49,13 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine should not be the root; see Leadership::HasResigned.
   bool has_available_worker = false;
-  bool has_busy_worker = false;      // It is not available, but may answer a token.
-  bool has_worker_callback = false;  // As in ExpertsLoaded.
-  std::uint8_t silent_ports = 0;     // Bit p: the link of port p is down because it was silent.
-  std::uint8_t suspected_ports = 0;  // Bit p: that link is still up, but has fallen silent.
-  std::uint8_t held_down_ports = 0;  // Bit p: that link keeps failing; see LinkDamper.
-  std::uint8_t slow_ports = 0;       // Bit p: it is very slow, or keeps becoming so.
+  bool has_busy_worker = false;         // It is not available, but may answer a token.
+  bool has_worker_callback = false;     // As in ExpertsLoaded.
+  std::uint8_t silent_ports = 0;        // Bit p: the link of port p is down because it was silent.
+  std::uint8_t suspected_ports = 0;     // Bit p: that link is still up, but has fallen silent.
+  std::uint8_t held_down_ports = 0;     // Bit p: that link keeps failing; see LinkDamper.
+  std::uint8_t slow_ports = 0;          // Bit p: it is very slow, or keeps becoming so.
+  std::uint8_t unresponsive_ports = 0;  // Bit p: its LinkProbe is overdue. It only steers traffic.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
@@ -64,8 +66,8 @@ struct LinkState {
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 sessions, capacities, forwarding_capacity, compute_load, loss_epochs, host,
-                 fenced_hosts)
+                 unresponsive_ports, sessions, capacities, forwarding_capacity, compute_load,
+                 loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);
@@ -76,6 +78,13 @@ struct LinkStates {
   static constexpr auto kType = ControlMessageType::kLinkStates;
   std::vector<LinkState> states;
   HULMESH_FIELDS(states)
+};
+
+// The neighbor answers a request at once.
+struct LinkProbe {
+  static constexpr auto kType = ControlMessageType::kLinkProbe;
+  bool is_reply = false;
+  HULMESH_FIELDS(is_reply)
 };
 
 // Flooded. On each link it precedes all records of its epoch.

@@ -20,8 +20,9 @@ constexpr float kDetourHopCount = 4;
 // A very slow edge costs at least this many times its most expensive alternative. Prices would make
 // the two a near-tie, in which noise or a small price error multiplies the slow edge's load.
 constexpr float kMinSlowEdgeCostRatio = 1.5F;
-// What an edge into a machine that is about to stop costs more, which keeps transit traffic off it.
-constexpr int kDrainedHopCount = 8;
+// What an edge into a machine that is about to stop, or seems to have, costs more. That keeps
+// transit traffic off it.
+constexpr int kAvoidedHopCount = 8;
 
 float Encode(float surcharge, float codes_per_level, std::size_t code_count) {
   if (surcharge <= 0) return 0;
@@ -119,10 +120,15 @@ std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config, const LinkGraph&
                              convert_to_cost(kMinSlowEdgeCostRatio * alternative_cost / kHopCost));
     }
   }
-  for (const MachineId machine : graph.GetView().drained.ToVector()) {
+  MachineSet avoided_machines = graph.GetView().drained;
+  for (const LinkId link : graph.GetView().unresponsive_links) {
+    costs[link] = costs[graph.GetReverseLink(link)] = kMaxLinkCost;
+    avoided_machines.Insert(graph.GetReceiver(link));
+  }
+  for (const MachineId machine : avoided_machines.ToVector()) {
     for (int port = 0; port < kPortCount; ++port) {
       Cost& cost = costs[graph.GetReverseLink(MakeLinkId(machine, port))];
-      cost = static_cast<Cost>(std::min(kMaxLinkCost, cost + kDrainedHopCount * kHopCost));
+      cost = static_cast<Cost>(std::min(kMaxLinkCost, cost + kAvoidedHopCount * kHopCost));
     }
   }
   return costs;

@@ -86,6 +86,17 @@ void VisitTreeLinks(const Topology& topology, MachineId source, const TokenRoute
   }
 }
 
+// True if is_match(link) for a link of the trees of `route`.
+template <typename Predicate>
+[[nodiscard]] bool HasTreeLink(const Topology& topology, MachineId source, const TokenRoute& route,
+                               Predicate is_match) {
+  bool has_match = false;
+  VisitTreeLinks(topology, source, route, [&](LinkId link, const Subtree& /*subtree*/) {
+    has_match = has_match || is_match(link);
+  });
+  return has_match;
+}
+
 // Calls visit(link) for each link of the backup paths of `route`.
 template <typename Visitor>
 void VisitBackupLinks(const Topology& topology, MachineId source, const TokenRoute& route,

@@ -24,6 +24,8 @@ struct NetworkView {
   // for a link that is down, unconnected or attached to a machine that is not a member.
   std::vector<float> link_capacities;
   MachineSet drained;  // They are about to stop, so routes should not pass through them.
+  // Ascending. Their receivers have not answered a probe in time, so routes should avoid both.
+  std::vector<LinkId> unresponsive_links;
 
   bool operator==(const NetworkView&) const = default;
 };

@@ -89,6 +89,7 @@ class Exchange {
   // True if Poll or TakeChangedCalls has work, apart from new events and the store's changes.
   [[nodiscard]] bool NeedsPoll() const;
 
+  [[nodiscard]] bool HasSource() const { return !sources_.empty(); }
   // True if a source has started and has not sealed its results in this epoch.
   [[nodiscard]] bool HasActiveSource() const { return !active_sources_.empty(); }
   // True also if a shard has reported tokens in flight.

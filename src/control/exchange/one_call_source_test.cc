@@ -278,6 +278,60 @@ TEST_F(AttemptTest, UnansweredLoserBlocksNeitherAnEpochNorAPlacement) {
   for (const TestMachine& machine : machines) EXPECT_FALSE(machine.exchange->HasStepInFlight());
 }
 
+// Machine 7 is on the other side of machine 0.
+class HedgeTest : public OneCallSourceTest {
+ public:
+  HedgeTest() {
+    StartWorkers({1, 7});
+    ApplyEntry(PlacementStaged{1, 8, false, {{0, 1, {0, 0, 1, 1, -1, -1, 0}}}});
+    ApplyEntry(PlacementPrepared{1});
+    RunUntilIdle();
+    ConfirmLoad(7);
+    ApplyEntry(PlacementSwitched{});
+  }
+  void SuspectHosts(std::initializer_list<MachineId> hosts) {
+    LinkSnapshot links{.suspects = MachineSet(hosts)};
+    for (const MachineId host : hosts) {
+      if (host != 2) links.unresponsive_links.push_back(MakeLinkId(0, host == 1 ? 0 : 1));
+    }
+    GetExchange(0).SetLinks(links);
+    RunUntilIdle();
+  }
+  // Sends `token_count` tokens to machine 1.
+  void StartTokens(int token_count) {
+    GetExchange(0).SetHosts({.avoided_hosts = MakeRanges(7).ToSet()});
+    std::vector<ExpertId> expert_ids;
+    for (int count = 0; count < token_count; ++count) expert_ids.insert(expert_ids.end(), {0, -1});
+    StartCall(0, MakeSubmit(expert_ids));
+    GetExchange(0).SetHosts({.avoided_hosts = MakeRanges(2).ToSet()});
+  }
+};
+
+TEST_F(HedgeTest, ReplicaAnswersTheTokenBehindAnUnresponsiveLink) {
+  StartTokens(1);
+  SuspectHosts({1});
+  AnswerRequests({7, 1});
+  ExpectResult({0, 7});
+}
+
+TEST_F(HedgeTest, TokenWithoutAnotherRouteIsAwaited) {
+  StartTokens(1);
+  SuspectHosts({1, 2, 7});
+  EXPECT_THAT(machines[7].requests, IsEmpty());
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1});
+  ExpectResult({0, 1});
+}
+
+TEST_F(HedgeTest, HedgesStopAtTheBudget) {
+  StartTokens(1000);
+  SuspectHosts({1});
+  EXPECT_THAT(machines[7].requests,
+              SizeIs(testing::AllOf(testing::Ge(256), testing::Le(256 + 10))));
+  AnswerRequests({7, 1});
+  EXPECT_THAT(machines[0].results[0], SizeIs(1000));
+}
+
 TEST_F(AttemptTest, FreesTheEntriesOfACallWhoseRanksAreAllLost) {
   BeginEpoch();
   ApplyEntry(RanksLost{kJob, MachineRanges(MachineSet::MakeFull(kMachineCount))});

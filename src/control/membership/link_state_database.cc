@@ -1,5 +1,6 @@
 #include "control/membership/link_state_database.h"
 
+#include <bit>
 #include <map>
 #include <utility>
 
@@ -104,6 +105,9 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.has_busy_worker = state.has_busy_worker;
   previous.compute_load = state.compute_load;
   previous.loss_epochs = state.loss_epochs;
+  unresponsive_count_ +=
+      std::popcount<unsigned>(state.unresponsive_ports & ~previous.unresponsive_ports);
+  previous.unresponsive_ports = state.unresponsive_ports;
   if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -250,7 +254,10 @@ NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
   NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount()),
                    record.drained};
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
-    if (record.IsLive(link)) view.link_capacities[link] = GetCapacity(link);
+    if (!record.IsLive(link)) continue;
+    view.link_capacities[link] = GetCapacity(link);
+    if (((states_[GetSender(link)].unresponsive_ports >> GetPort(link)) & 1U) != 0)
+      view.unresponsive_links.push_back(link);
   }
   return view;
 }

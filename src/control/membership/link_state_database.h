@@ -38,6 +38,8 @@ class LinkStateDatabase {
 
   // Counts the changes of the states, without those that affect only tokens.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
+  // Counts how often any machine has begun to report a link as unresponsive.
+  [[nodiscard]] std::uint64_t GetUnresponsiveCount() const { return unresponsive_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
@@ -85,6 +87,7 @@ class LinkStateDatabase {
   std::array<MachineSet, kPortCount> updated_machines_;
   std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;
+  std::uint64_t unresponsive_count_ = 0;
 };
 
 }  // namespace hulmesh

@@ -26,6 +26,7 @@ struct LocalFacts {
   // The oldest that an undecided call of this machine uses.
   std::optional<PlacementVersion> oldest_placement_version;
   bool has_step_in_flight = false;      // On the root, it delays an epoch that only adds machines.
+  bool has_undecided_call = false;      // Of this machine's rank.
   bool has_slow_call = false;           // On the root: a rank has reported one.
   bool is_etcd_short_of_space = false;  // On the root, it lowers the rate of outcomes.
   ComputeLoad compute_load;             // For the status.
@@ -41,7 +42,7 @@ class ControlHost {
   virtual void HandleEpochEnd() = 0;
   // The ClusterState and the transport have the new epoch. The registry follows, at once or later.
   virtual void HandleEpochBegin() = 0;
-  // The link capacities, the absent workers or the compute loads have changed.
+  // The view, the link losses, the absent workers or the compute loads have changed.
   virtual void HandleViewChanged() = 0;
   // The registry has just applied `outcome`. A snapshot skips outcomes.
   virtual void HandleOutcome(const Outcome& outcome) = 0;

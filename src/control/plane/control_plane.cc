@@ -120,6 +120,8 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
   switch (type) {
     case LinkStates::kType:
       return flooder_.HandleLinkStates(port, Decode<LinkStates>(body));
+    case LinkProbe::kType:
+      return flooder_.HandleProbe(port, Decode<LinkProbe>(body));
     case EpochAnnouncement::kType:
       return HandleAnnouncement(port, Decode<EpochAnnouncement>(body).record);
     case LogSubscription::kType:
@@ -272,9 +274,9 @@ void ControlPlane::UpdateView() {
   std::vector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   std::vector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
-  if (has_same_capacities && absent_workers == state_.absent_workers &&
-      busy_workers == state_.busy_workers && compute_loads == state_.compute_loads &&
-      link_losses == state_.link_losses) {
+  if (has_same_capacities && view.unresponsive_links == state_.view.unresponsive_links &&
+      absent_workers == state_.absent_workers && busy_workers == state_.busy_workers &&
+      compute_loads == state_.compute_loads && link_losses == state_.link_losses) {
     return;
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
@@ -366,7 +368,8 @@ void ControlPlane::Poll() {
 }
 
 Time ControlPlane::GetNextDeadline() const {
-  return std::min({flooder_.GetNextDeadline(), worker_event_time_, leadership_.GetNextDeadline(),
+  return std::min({flooder_.GetNextDeadline(), flooder_.GetProbeDeadline(), worker_event_time_,
+                   leadership_.GetNextDeadline(),
                    leadership_.CanPropose() ? placement_coordinator_.GetNextDeadline() : kNever,
                    status_.GetNextDeadline(), lookup_.GetNextDeadline()});
 }

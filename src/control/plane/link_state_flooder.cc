@@ -17,6 +17,7 @@ void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
 void LinkStateFlooder::HandleLinkUp(Port port) {
   neighbor_epochs_[port] = 0;
   silent_ports_.reset(port);
+  prober_.HandleLinkUp(port);
   state_.link_states.HandleLinkUp(port);
   ScheduleFlood();
 }
@@ -33,10 +34,12 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
 
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
   losses_.RecordClosedLinks();
+  prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call);
   LinkState local{.has_resigned = has_resigned,
                   .has_available_worker = facts.has_available_worker,
                   .has_busy_worker = facts.has_busy_worker,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
+                  .unresponsive_ports = prober_.GetUnresponsivePorts(),
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),
                   .compute_load = facts.published_compute_load,
                   .loss_epochs = losses_.GetLossEpochs()};

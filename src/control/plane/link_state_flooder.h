@@ -6,6 +6,7 @@
 #include "control/membership/link_damper.h"
 #include "control/plane/cluster_state.h"
 #include "control/plane/control_host.h"
+#include "control/plane/link_prober.h"
 #include "control/plane/loss_recorder.h"
 #include "dataplane/transport/link_monitor.h"
 #include "dataplane/transport/transport.h"
@@ -22,7 +23,8 @@ class LinkStateFlooder {
         monitor_(monitor),
         now_(now),
         damper_(state.config.topology, state.machine),
-        losses_(state, monitor) {}
+        losses_(state, monitor),
+        prober_(state, transport, monitor, now) {}
 
   void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
@@ -33,6 +35,7 @@ class LinkStateFlooder {
     losses_.HandleEpochBegin();
   }
   void HandleViewChanged() { losses_.RecordDetours(); }
+  void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }
   // Throws CorruptData.
   void HandleLinkStates(Port port, const LinkStates& message);
   // The neighbor behind `port` has announced `epoch`.
@@ -44,6 +47,8 @@ class LinkStateFlooder {
   void Flood();
   // Returns the time at which Flood should be called.
   [[nodiscard]] Time GetNextDeadline() const { return flood_time_; }
+  // The same for PublishLocalState.
+  [[nodiscard]] Time GetProbeDeadline() const { return prober_.GetNextDeadline(); }
 
  private:
   void ScheduleFlood();
@@ -54,6 +59,7 @@ class LinkStateFlooder {
   const Time& now_;
   LinkDamper damper_;
   LossRecorder losses_;
+  LinkProber prober_;
   std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
   std::bitset<kPortCount> silent_ports_;
   Time flood_time_ = kNever;

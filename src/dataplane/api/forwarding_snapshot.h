@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -57,9 +58,15 @@ struct HostSnapshot {
 // What the link states say about the tokens in flight.
 struct LinkSnapshot {
   std::vector<LinkLoss> losses;  // Ascending by link, and equal for both directions.
+  // These two only steer tokens, and never refuse one.
+  std::vector<LinkId> unresponsive_links;  // Ascending, with both directions.
+  MachineSet suspects;  // Other machines that have not answered a neighbor in time.
 
   // Returns 0 if the link has lost nothing.
   [[nodiscard]] Epoch GetLossEpoch(LinkId link) const;
+  [[nodiscard]] bool IsUnresponsive(LinkId link) const {
+    return std::ranges::binary_search(unresponsive_links, link);
+  }
   bool operator==(const LinkSnapshot&) const = default;
 };
 

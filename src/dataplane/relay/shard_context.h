@@ -28,6 +28,7 @@ struct ShardContext {
   std::size_t open_token_count = 0;  // Of the relays of the current epoch.
   // Of the other relays. Some of these tokens are never answered.
   std::size_t earlier_open_token_count = 0;
+  std::uint32_t hedge_debt = 0;  // In tokens that the sources must send to repay their hedges.
   // For the control plane.
   std::vector<ShardEvent> events;
   std::vector<CallId> changed_calls;  // Whose SourceProgress is due; may have duplicates.

@@ -18,6 +18,9 @@ constexpr std::uint32_t kMinWindowTokenCount = 64;
 // The wait for a worker doubles between these.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
+// The hedges of a shard's sources add at most one in this many tokens, after a burst.
+constexpr std::uint32_t kTokensPerHedge = 128;
+constexpr std::uint32_t kMaxHedgeBurst = 256;
 
 }  // namespace
 
@@ -32,23 +35,18 @@ MachineSet OneCallSource::FindLoadingHosts() const {
   return hosts;
 }
 
-void OneCallSource::HandleLinksChanged() {
-  if (!IsRunning()) return;
-  for (const std::uint32_t token_index : ListLostTokens(GetEpoch())) ScheduleResend(token_index);
-}
-
 void OneCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const UnavailableSlots> unavailable,
                                         std::span<const PartialSumView> sums) {
   const Attempt attempt = attempts_.Remove(handle);
-  const std::uint32_t token_index = attempt.token_index;
+  const std::uint32_t token_index = attempt.route.token_index;
   if (IsFinished(token_index)) return;
   // The backup paths and the placement of an earlier epoch may no longer exist.
   const bool is_of_this_epoch = IsRunning() && attempt.epoch == GetEpoch();
   if (unavailable.empty()) {
     static const BackupPaths kShortestPaths;
     return CompleteToken(token_index, 0, sums,
-                         is_of_this_epoch ? attempt.backup_paths : kShortestPaths);
+                         is_of_this_epoch ? attempt.route.backup_paths : kShortestPaths);
   }
   if (!IsInFlight(token_index) || tokens_[token_index].handle != handle) return;
   if (is_of_this_epoch) {
@@ -90,28 +88,61 @@ void OneCallSource::CompleteToken(std::uint32_t token_index, SlotMask refused_sl
   FinishToken(token_index, refused_slots, sums, backup_paths);
 }
 
+template <typename Predicate>
+std::vector<std::uint32_t> OneCallSource::ListSentTokens(Predicate is_match) const {
+  std::vector<std::uint32_t> token_indexes;
+  for (std::uint32_t handle = 0; handle < attempts_.GetCapacity(); ++handle) {
+    const std::uint32_t token_index = attempts_[handle].route.token_index;
+    if (IsInFlight(token_index) && tokens_[token_index].handle == handle &&
+        is_match(attempts_[handle]))
+      token_indexes.push_back(token_index);
+  }
+  return token_indexes;
+}
+
 // Each loss leads to a new epoch, and until then the routes would cross the same links.
 std::vector<std::uint32_t> OneCallSource::ListLostTokens(Epoch epoch) const {
   const ShardContext& context = GetContext();
-  std::vector<std::uint32_t> token_indexes;
-  for (std::uint32_t handle = 0; handle < attempts_.GetCapacity(); ++handle) {
-    const Attempt& attempt = attempts_[handle];
-    if (!IsInFlight(attempt.token_index) || tokens_[attempt.token_index].handle != handle ||
-        attempt.epoch >= epoch) {
-      continue;
-    }
-    bool is_lost = attempt.epoch < context.transport.GetAdmissionEpoch();
-    auto check_link = [&](LinkId link, const Subtree& /*subtree*/) {
-      is_lost |= context.snapshot->links->GetLossEpoch(link) >= attempt.epoch;
-    };
-    for (std::size_t index = 0; index < attempt.nodes.size();) {
-      index +=
-          VisitSubtree(context.config.topology, context.machine, &attempt.nodes[index], check_link)
-              .node_count;
-    }
-    if (is_lost) token_indexes.push_back(attempt.token_index);
-  }
-  return token_indexes;
+  return ListSentTokens([&](const Attempt& attempt) {
+    if (attempt.epoch >= epoch) return false;
+    return attempt.epoch < context.transport.GetAdmissionEpoch() ||
+           HasTreeLink(context.config.topology, context.machine, attempt.route, [&](LinkId link) {
+             return context.snapshot->links->GetLossEpoch(link) >= attempt.epoch;
+           });
+  });
+}
+
+bool OneCallSource::CrossesUnresponsiveLink(const TokenRoute& route) const {
+  const ShardContext& context = GetContext();
+  return HasTreeLink(context.config.topology, context.machine, route,
+                     [&](LinkId link) { return context.snapshot->links->IsUnresponsive(link); });
+}
+
+void OneCallSource::HandleLinksChanged() {
+  if (!IsRunning()) return;
+  for (const std::uint32_t token_index : ListLostTokens(GetEpoch())) ScheduleResend(token_index);
+  if (GetContext().snapshot->links->unresponsive_links.empty()) return;
+  const auto is_blocked = [&](const Attempt& attempt) {
+    return CrossesUnresponsiveLink(attempt.route);
+  };
+  for (const std::uint32_t token_index : ListSentTokens(is_blocked)) HedgeToken(token_index);
+}
+
+void OneCallSource::HedgeToken(std::uint32_t token_index) {
+  std::uint32_t& debt = GetContext().hedge_debt;
+  if (!IsRunning() || debt >= kMaxHedgeBurst * kTokensPerHedge) return;
+  TokenRoute route;
+  RouteToken(MakeRetryRequest(token_index), route);
+  if (route.refused_slots != 0 || CrossesUnresponsiveLink(route)) return;
+  debt += kTokensPerHedge;
+  SendAttempt(token_index, route);
+}
+
+void OneCallSource::RouteToken(BatchRequest request, TokenRoute& route) const {
+  const ShardContext& context = GetContext();
+  request.avoided_hosts =
+      context.snapshot->hosts->avoided_hosts | context.snapshot->links->suspects;
+  context.router.RouteToken(request, route);
 }
 
 void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
@@ -134,8 +165,8 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
   const ShardContext& context = GetContext();
   const std::size_t top_k = context.config.top_k;
   const ForwardingSnapshot& snapshot = *context.snapshot;
-  const MachineSet usable_hosts =
-      snapshot.members - snapshot.hosts->avoided_hosts - snapshot.drained_machines;
+  const MachineSet usable_hosts = snapshot.members - snapshot.hosts->avoided_hosts -
+                                  snapshot.links->suspects - snapshot.drained_machines;
   for (std::size_t index = 0; index < request.expert_ids.size(); ++index) {
     const MachineId host = slot_hosts_[token_indexes[index / top_k] * top_k + index % top_k];
     if (!usable_hosts.Contains(host)) continue;
@@ -166,13 +197,28 @@ void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& rou
                   route.backup_paths);
     return;
   }
+  // The round's choice of hosts outlasts a suspicion, so it ignores the suspects.
+  const ShardContext& context = GetContext();
+  const MachineSet& suspects = context.snapshot->links->suspects;
+  const Topology& topology = context.config.topology;
+  if (tokens_[token_index].stage == Stage::kIdle && !suspects.IsEmpty() &&
+      HasTreeLink(topology, context.machine, route, [&](LinkId link) {
+        return suspects.Contains(topology.GetEndpoint(link).machine);
+      })) {
+    return ScheduleResend(token_index);
+  }
+  SendAttempt(token_index, route);
+}
+
+void OneCallSource::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
+  ShardContext& context = GetContext();
   if (!slot_hosts_.empty()) {
-    const ShardContext& context = GetContext();
     FindSlotHosts(context.config.topology, context.machine, route.nodes,
                   &slot_hosts_[std::size_t{token_index} * context.config.top_k]);
   }
+  context.hedge_debt -= std::min(context.hedge_debt, 1U);
   const std::uint32_t handle =
-      attempts_.Insert({token_index, GetEpoch(), route.nodes, std::move(route.backup_paths)});
+      attempts_.Insert({GetEpoch(), {token_index, 0, route.nodes, std::move(route.backup_paths)}});
   tokens_[token_index].handle = handle;
   SetStage(token_index, Stage::kSent);
   SendToken(handle, token_index, route.nodes);
@@ -199,13 +245,12 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
   }
   BatchRequest request = MakeRetryRequest(token_index);
   request.excluded_hosts = excluded_hosts;
-  request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
   std::vector<MachineId> pinned_hosts;
   if (failed.answers.empty() && !has_waited && !slot_hosts_.empty())
     PinEarlierHosts({&token_index, 1}, request, pinned_hosts);
   request.pinned_hosts = pinned_hosts;
   TokenRoute route;
-  context.router.RouteToken(request, route);
+  RouteToken(request, route);
 
   const SlotMask final_slots = route.refused_slots & ~temporary_slots;
   if (route.refused_slots != 0 && final_slots == 0) {

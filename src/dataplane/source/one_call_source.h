@@ -9,7 +9,8 @@ namespace hulmesh {
 
 // The source of a step whose experts answer by themselves. A token may have several attempts in
 // flight, and the first complete one finishes it. The source waits only for the latest one, and
-// replaces it if it may be lost or if a host is unavailable. The invariants are in ../README.md.
+// replaces it if it may be lost, if it crosses an unresponsive link, or if a host is unavailable.
+// The invariants are in ../README.md.
 class OneCallSource final : public Source {
  public:
   OneCallSource(ShardContext& context, shard_command::OpenSource command)
@@ -33,10 +34,8 @@ class OneCallSource final : public Source {
   };
   // It keeps its handle until it is answered, which a lost one never is.
   struct Attempt {
-    std::uint32_t token_index = 0;
     Epoch epoch = 0;
-    std::vector<RouteNode> nodes;
-    BackupPaths backup_paths;
+    TokenRoute route;  // With the client's token index.
   };
   // The hosts that have not served an unfinished token in this epoch.
   struct FailedHosts {
@@ -58,6 +57,15 @@ class OneCallSource final : public Source {
   void ScheduleResend(std::uint32_t token_index);
   void CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
                      std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
+  void SendAttempt(std::uint32_t token_index, TokenRoute& route);
+  // Sends the token again if the budget allows it, and if a route avoids the unresponsive links.
+  void HedgeToken(std::uint32_t token_index);
+  // Routes one token on the current placement, around the suspects where it can.
+  void RouteToken(BatchRequest request, TokenRoute& route) const;
+  [[nodiscard]] bool CrossesUnresponsiveLink(const TokenRoute& route) const;
+  // Returns the tokens whose latest attempt is in flight and satisfies `is_match`.
+  template <typename Predicate>
+  [[nodiscard]] std::vector<std::uint32_t> ListSentTokens(Predicate is_match) const;
   // Returns the tokens whose latest attempt precedes `epoch` and may have lost a record.
   [[nodiscard]] std::vector<std::uint32_t> ListLostTokens(Epoch epoch) const;
   // Pins each slot to its previous host, which keeps its request, if it can still serve.

@@ -34,7 +34,6 @@ constexpr Duration kMaxConnectionStallTime = 6s;
 constexpr Duration kNormalSchedulingDelay = 100ms;
 constexpr int kSchedulingDelayFactor = 4;
 constexpr Duration kMaxSchedulingDelay = 2s;
-constexpr Duration kDelayHalfLife = 3s;
 // A link is silent while it pays for its largest record.
 constexpr double kLargeRecordBytes = 128 << 10;
 constexpr float kDegradedThreshold = 0.85F;
@@ -51,16 +50,6 @@ void UpdateCapacity(float measured_fraction, float& capacity) {
 }
 
 }  // namespace
-
-void LinkMonitor::DecayingMaximum::Record(Duration value, Time now) {
-  if (now >= decay_time_) {
-    maximum_ /= 2;
-    decay_time_ = now + kDelayHalfLife;
-  }
-  if (value <= maximum_) return;
-  maximum_ = value;
-  decay_time_ = now + kDelayHalfLife;
-}
 
 void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   links_[port].announced_interval = {};

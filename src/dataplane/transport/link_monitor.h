@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "base/interface_counters.h"
+#include "dataplane/transport/decaying_maximum.h"
 
 namespace hulmesh {
 
@@ -60,6 +61,7 @@ class LinkMonitor {
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
+  [[nodiscard]] Time GetLastReceiveTime(Port port) const { return links_[port].last_receive_time; }
   // Only such a link has periodic heartbeats.
   [[nodiscard]] bool IsBetweenHosts(Port port) const {
     return links_[port].announced_interval != Duration{};
@@ -90,17 +92,6 @@ class LinkMonitor {
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
-  // The largest recent value. It halves every few seconds.
-  class DecayingMaximum {
-   public:
-    void Record(Duration value, Time now);
-    [[nodiscard]] Duration Get() const { return maximum_; }
-
-   private:
-    Duration maximum_{};
-    Time decay_time_{};
-  };
-
   enum class Suspicion : std::uint8_t { kNone, kPending, kConfirmed };
 
   struct Link {

@@ -110,6 +110,26 @@ void BackupSource::BeginEpoch() {
   }
 }
 
+void BackupSource::AvoidHolders(const MachineSet& machines) {
+  if (std::exchange(avoided_holders_, machines) == machines || !is_active_) return;
+  for (auto& [call, backup] : backups_) {
+    if (backup.is_abandoned || backup.is_awaiting_space) continue;
+    std::vector<MachineId> holders;
+    for (const Holder& holder : backup.holders) {
+      if (holder.state == HolderState::kConfirmed || !machines.Contains(holder.machine))
+        holders.push_back(holder.machine);
+    }
+    if (holders.size() == backup.holders.size()) continue;
+    const std::vector<MachineId> candidates = SortNearbyCandidates(backup);
+    while (!policy_.IsSufficient(holders)) {
+      const std::optional<MachineId> holder = SelectResponsiveHolder(backup, holders, candidates);
+      if (!holder) break;
+      holders.push_back(*holder);
+      AddHolder(backup, {*holder});
+    }
+  }
+}
+
 void BackupSource::HandleOutcome(const Outcome& outcome) { EndBackup(outcome.call, &outcome); }
 
 void BackupSource::HandleRegistryChanged() {
@@ -254,12 +274,27 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
   std::vector<MachineId> candidates = SortNearbyCandidates(backup);
   candidates.insert(candidates.begin(), preferred_holders.begin(), preferred_holders.end());
   while (!policy_.IsSufficient(backup.ListHolders())) {
-    const auto holder = policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
-                                             {backup.full_disks, slow_disks_.GetAvoidedDisks()});
+    std::optional<MachineId> holder;
+    if (!avoided_holders_.IsEmpty())
+      holder = SelectResponsiveHolder(backup, backup.ListHolders(), candidates);
+    if (!holder) {
+      holder = policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
+                                    {backup.full_disks, slow_disks_.GetAvoidedDisks()});
+    }
     if (!holder) return false;
     AddHolder(backup, {*holder, state});
   }
   return true;
+}
+
+std::optional<MachineId> BackupSource::SelectResponsiveHolder(
+    const Backup& backup, std::span<const MachineId> other_holders,
+    std::span<const MachineId> candidates) const {
+  const MachineSet slow_disks = slow_disks_.GetAvoidedDisks();
+  const MachineSet excluded = avoided_holders_ | slow_disks | MachineSet(backup.ListHolders());
+  return policy_.SelectHolder(other_holders, candidates, all_candidates_,
+                              {backup.full_disks, slow_disks},
+                              [&](MachineId machine) { return !excluded.Contains(machine); });
 }
 
 std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {

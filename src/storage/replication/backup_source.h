@@ -36,6 +36,8 @@ class BackupSource {
   void EndEpoch();
   // Has the requirements of BackupHolder::BeginEpoch. Nothing is sent before it.
   void BeginEpoch();
+  // Has the contract of ResultStore::AvoidHolders.
+  void AvoidHolders(const MachineSet& machines);
   void HandleOutcome(const Outcome& outcome);
   void HandleRegistryChanged();
   void HandleReply(MachineId sender, const BackupReply& reply);
@@ -103,6 +105,10 @@ class BackupSource {
   // there are not enough usable machines.
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
                                 std::span<const MachineId> preferred_holders = {});
+  // Returns a machine that is neither avoided nor a holder yet, and that `other_holders` need.
+  [[nodiscard]] std::optional<MachineId> SelectResponsiveHolder(
+      const Backup& backup, std::span<const MachineId> other_holders,
+      std::span<const MachineId> candidates) const;
   [[nodiscard]] std::vector<MachineId> SortNearbyCandidates(const Backup& backup) const;
   void AddHolder(Backup& backup, const Holder& holder);
   void ReplaceRefusingHolder(Backup& backup, MachineId machine, const BackupReply& reply);
@@ -143,6 +149,7 @@ class BackupSource {
   const std::vector<MachineId> nearby_holders_;
   const std::vector<MachineId> small_copy_holders_;
   const std::vector<MachineId> all_candidates_;
+  MachineSet avoided_holders_;
   bool is_active_ = false;
   std::uint32_t next_attempt_;
   std::map<CallId, Backup> backups_;

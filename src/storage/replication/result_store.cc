@@ -102,6 +102,7 @@ class ReplicatedResultStore final : public ResultStore {
     ActivateEpoch();
   }
 
+  void AvoidHolders(const MachineSet& machines) override { source_.AvoidHolders(machines); }
   void RequestSync(const CallId& call) override { holder_.RequestSync(call); }
 
   void HandleMessage(MachineId sender, ByteView message) override {

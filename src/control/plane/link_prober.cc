@@ -1,0 +1,137 @@
+#include "control/plane/link_prober.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The least silence before a probe, and the least timeout of its reply.
+constexpr Duration kMinTimeout = 10ms;
+// A longer lateness is a pause of this machine, and says nothing about its neighbors.
+constexpr Duration kMaxLateness = 250ms;
+// A report is flooded to all machines, so all of them charge it to one budget. It refills by one
+// report in this time for each machine, which bounds the floods of an overloaded cluster.
+constexpr Duration kReportIntervalPerMachine = 2ms;
+constexpr int kMaxReportBurst = 32;
+
+}  // namespace
+
+void LinkProber::HandleProbe(Port port, const LinkProbe& probe) {
+  if (!probe.is_reply) {
+    return transport_.SendToNeighbor(port, EncodeControlMessage(LinkProbe{true}),
+                                     /*outlives_epoch=*/true);
+  }
+  Link& link = links_[port];
+  if (link.probe_time == kNever) return;
+  link.round_trips = {link.round_trips[1], now_ - std::exchange(link.probe_time, kNever)};
+  link.peak_round_trip.Record(link.round_trips[1], now_);
+  // The next round trip tells a pause from a long link.
+  if (std::exchange(link.is_unresponsive, false)) SendProbe(port);
+}
+
+void LinkProber::SendProbe(Port port) {
+  links_[port].probe_time = now_;
+  transport_.SendToNeighbor(port, EncodeControlMessage(LinkProbe{}), /*outlives_epoch=*/true);
+}
+
+void LinkProber::Poll(bool is_waiting) {
+  const Time deadline = std::exchange(deadline_, kNever);
+  lateness_.Record(now_ > deadline ? std::min(now_ - deadline, kMaxLateness) : Duration{}, now_);
+  ChargeReports();
+  RecordOutcomes();
+  if (!is_waiting || !state_.is_member) {
+    idle_time_ = now_;
+    return;
+  }
+  const Duration shared_delay = UpdateSharedDelay();
+  for (Port port = 0; port < kPortCount; ++port) {
+    Time link_deadline = GetLinkDeadline(port, shared_delay);
+    if (now_ >= link_deadline) {
+      links_[port].is_unresponsive = links_[port].probe_time != kNever;
+      if (!links_[port].is_unresponsive) SendProbe(port);
+      link_deadline = GetLinkDeadline(port, shared_delay);
+    }
+    deadline_ = std::min(deadline_, link_deadline);
+  }
+}
+
+void LinkProber::RecordOutcomes() {
+  const std::uint64_t total_count = state_.registry.decided_step_count;
+  const auto count =
+      static_cast<std::int64_t>(total_count - std::exchange(decided_step_count_, total_count));
+  if (count > 0)
+    step_intervals_ = {step_intervals_[1], (now_ - std::exchange(outcome_time_, now_)) / count};
+}
+
+void LinkProber::ChargeReports() {
+  const std::uint64_t total_count = state_.link_states.GetUnresponsiveCount();
+  const auto count =
+      static_cast<std::int64_t>(total_count - std::exchange(charged_report_count_, total_count));
+  const Duration interval =
+      kReportIntervalPerMachine * std::max(state_.config.GetMachineCount(), kMaxReportBurst);
+  next_report_time_ =
+      std::max(next_report_time_, now_ - kMaxReportBurst * interval) + count * interval;
+}
+
+Duration LinkProber::UpdateSharedDelay() {
+  const auto get_neighbor = [&](Port port) {
+    return state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine;
+  };
+  Port slowest_port = 0;
+  for (Port port = 0; port < kPortCount; ++port) {
+    links_[port].peak_round_trip.Record({}, now_);
+    if (links_[port].peak_round_trip.Get() > links_[slowest_port].peak_round_trip.Get())
+      slowest_port = port;
+  }
+  Duration delay = lateness_.Get();
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (get_neighbor(port) != get_neighbor(slowest_port))
+      delay = std::max(delay, links_[port].peak_round_trip.Get());
+  }
+  return delay;
+}
+
+Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
+  const ClusterConfig& config = state_.config;
+  Duration round_trip =
+      std::max({shared_delay, std::ranges::min(links_[port].round_trips), 2 * config.link_latency});
+  if (config.link_bytes_per_second > 0) {
+    // The probe and its reply can each wait behind a row.
+    const LinkId link = MakeLinkId(state_.machine, port);
+    for (const LinkId direction : {link, config.topology.GetReverseLink(link)}) {
+      round_trip +=
+          ConvertToDuration(static_cast<double>(config.GetResultRowBytes()) /
+                            config.link_bytes_per_second / state_.view.link_capacities[direction]);
+    }
+  }
+  return kMinTimeout + 2 * round_trip;
+}
+
+Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
+  const Link& link = links_[port];
+  if (link.is_unresponsive || monitor_.GetSession(port) == 0 ||
+      !state_.record.IsLive(MakeLinkId(state_.machine, port))) {
+    return kNever;
+  }
+  const Duration timeout = GetTimeout(port, shared_delay);
+  const Time input_time = monitor_.GetLastReceiveTime(port);
+  if (link.probe_time != kNever)
+    return std::max(std::max(link.probe_time, input_time) + timeout, next_report_time_);
+  // A silence of less than a step is normal, and a wait that is long anyway needs fewer probes.
+  const Time start_time = std::max(input_time, idle_time_);
+  const Duration step_time =
+      std::min(std::ranges::min(step_intervals_), LinkMonitor::kHeartbeatInterval);
+  const Duration wait = start_time - std::max(idle_time_, outcome_time_);
+  return start_time + std::max({kMinTimeout, timeout / 2, step_time, wait / 4});
+}
+
+std::uint8_t LinkProber::GetUnresponsivePorts() const {
+  unsigned ports = 0;
+  for (Port port = 0; port < kPortCount; ++port)
+    ports |= links_[port].is_unresponsive ? 1U << port : 0;
+  return ports;
+}
+
+}  // namespace hulmesh

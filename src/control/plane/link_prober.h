@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+
+#include "control/plane/cluster_state.h"
+#include "dataplane/transport/decaying_maximum.h"
+#include "dataplane/transport/link_monitor.h"
+#include "dataplane/transport/transport.h"
+
+namespace hulmesh {
+
+// Computes LinkState::unresponsive_ports. While this machine waits for a step, it probes its silent
+// links, and reports those whose reply is overdue. A false report costs only a detour and a flood,
+// so the timeout is far below that of the LinkMonitor. See journal/hedging.md.
+class LinkProber {
+ public:
+  // The references must outlive the prober. `now` is the node's clock.
+  LinkProber(const ClusterState& state, Transport& transport, const LinkMonitor& monitor,
+             const Time& now)
+      : state_(state), transport_(transport), monitor_(monitor), now_(now) {}
+
+  void HandleLinkUp(Port port) { links_[port] = {}; }
+  void HandleProbe(Port port, const LinkProbe& probe);
+  void Poll(bool is_waiting);
+  [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
+  [[nodiscard]] std::uint8_t GetUnresponsivePorts() const;
+
+ private:
+  struct Link {
+    Time probe_time = kNever;  // Of the unanswered probe.
+    bool is_unresponsive = false;
+    std::array<Duration, 2> round_trips{};  // The latest ones.
+    DecayingMaximum peak_round_trip;
+  };
+
+  void SendProbe(Port port);
+  // Returns the longest recent delay that is not the fault of one neighbor.
+  [[nodiscard]] Duration UpdateSharedDelay();
+  void ChargeReports();
+  void RecordOutcomes();
+  [[nodiscard]] Duration GetTimeout(Port port, Duration shared_delay) const;
+  // Returns the time of the link's next probe or report.
+  [[nodiscard]] Time GetLinkDeadline(Port port, Duration shared_delay) const;
+
+  const ClusterState& state_;
+  Transport& transport_;
+  const LinkMonitor& monitor_;
+  const Time& now_;
+  std::array<Link, kPortCount> links_;
+  DecayingMaximum lateness_;  // Of Poll.
+  Time deadline_ = kNever;
+  Time idle_time_{};  // Of the latest Poll without a wait.
+  Time outcome_time_{};
+  std::array<Duration, 2> step_intervals_{};  // Between the latest outcomes.
+  std::uint64_t decided_step_count_ = 0;
+  std::uint64_t charged_report_count_ = 0;
+  Time next_report_time_ = Time::min();  // That the cluster's budget allows.
+};
+
+}  // namespace hulmesh
