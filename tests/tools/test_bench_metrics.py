@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 
 RING_EDGES = "0 1\n1 2\n2 3\n3 4\n4 5\n5 6\n6 7\n7 0\n0 4\n2 6\n"
@@ -40,3 +41,23 @@ def test_two_outputs_cannot_share_a_path(run_hulmesh, tmp_path, command, option)
     assert process.returncode == 1
     assert f"{option} and --json both name ./output" in process.stderr
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("command", ["bench", "simulate", "plan"])
+def test_throughput_excludes_padding_and_refused_tokens(run_hulmesh, tmp_path, command):
+    # Each machine has 3 tokens for expert 0, 2 for expert 3, whose host dies, and 95 of padding.
+    trace = np.full((3, 4, 100, 1), -1)
+    trace[:, :, :5, 0] = [0, 0, 0, 3, 3]
+    np.save(tmp_path / "trace.npy", trace)
+    (tmp_path / "placement.json").write_text('{"physical_to_logical_map": [[0, 1, 2, 3]]}')
+    flags = "--torus 2x2x1 --experts 4 --top-k 1 --layers 1 --trace trace.npy --json report.json"
+    flags += " --placement placement.json --fault step=1,kind=kill,machine=3"
+    run_hulmesh(command, *flags.split(), cwd=tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    seconds = sum(step["busiest_link_seconds"] for step in report["steps"])
+    summary = report["summary"]
+    served_count = round(summary["tokens_per_second_limit"] * seconds)
+    # Step 2 refuses 2 tokens of each live machine. Step 1 may have served them before the kill.
+    assert served_count in range(4 * 5 + 3 * 3 + 3 * 3, 4 * 5 + 3 * 5 + 3 * 3 + 1)
+    if command != "plan":
+        assert 0 < summary["tokens_per_second"] * summary["step_seconds_total"] < served_count + 1

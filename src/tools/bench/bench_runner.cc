@@ -368,8 +368,15 @@ class BenchRun {
       records.back().extra_fields["moved_slot_count"] =
           CountMovedSlots(previous, *placements_[first + 2], config_.layer_count);
     }
+    // Only the reporting host has the records of the other hosts' ranks.
+    MachineSet counted_ranks = IsReportingHost() ? interval.view.members : MachineSet();
+    for (const MachineId rank : ranks_) {
+      if (interval.view.members.Contains(rank)) counted_ranks.Insert(rank);
+    }
     for (std::size_t index = 0; index < count; ++index) {
       records[index].metrics = interval.metrics[index];
+      records[index].metrics.routed_token_count =
+          interval.tokens[index]->CountRoutedTokens(counted_ranks);
       if (count > 1) records[index].extra_fields["link_interval_step_count"] = count;
       report_.AddStep(std::move(records[index]), interval.traffic, interval.view);
       options_.on_step_checked(report_.GetSteps().back());
@@ -405,7 +412,7 @@ class BenchRun {
   }
 
   void Summarize() {
-    const auto token_count = static_cast<double>(report_.CountTokens());
+    const double token_count = report_.CountServedTokens();
     report_.SetSummaryFields(
         {{"tokens_per_second", token_count / timed_seconds_}, {"local_rank_count", ranks_.size()}});
     if (concurrency_ > 1) {  // The sum of the steps' times would count their overlap repeatedly.

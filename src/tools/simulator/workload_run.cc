@@ -99,7 +99,7 @@ class WorkloadRun {
           "step {} gets no outcome", step);
     }
     const double seconds = ConvertToSeconds(scheduler_.GetTime() - start_time);
-    const auto token_count = static_cast<double>(report_.CountTokens());
+    const double token_count = report_.CountServedTokens();
     double link_bytes = 0;
     for (const StepRecord& record : report_.GetSteps()) {
       link_bytes += static_cast<double>(record.metrics.total_link_bytes);

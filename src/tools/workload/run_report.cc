@@ -46,10 +46,21 @@ class Distribution {
   std::vector<double> values_;
 };
 
-Json SummarizeCounts(const std::vector<StepRecord>& steps, std::uint64_t token_count) {
+double SumServedTokens(const std::vector<StepRecord>& steps) {
+  double token_count = 0;
+  for (const StepRecord& record : steps) {
+    if (record.is_acknowledged)
+      token_count += static_cast<double>(record.metrics.routed_token_count);
+  }
+  return token_count;
+}
+
+Json SummarizeCounts(const std::vector<StepRecord>& steps) {
+  std::uint64_t token_count = 0;
   std::uint64_t failed_step_count = 0;
   std::optional<TokenCounts> results;
   for (const StepRecord& record : steps) {
+    token_count += record.token_count;
     failed_step_count += record.is_acknowledged ? 0 : 1;
     if (record.results) results = results.value_or(TokenCounts{}) += *record.results;
   }
@@ -89,11 +100,10 @@ Json SummarizeLinkTimes(const ClusterConfig& config, const std::vector<StepRecor
       steps, [&](const auto& record) { return record.GetBusiestLinkSeconds(config); });
   const Distribution ideal(steps,
                            [&](const auto& record) { return record.GetIdealSeconds(config); });
-  const Distribution tokens(steps, [](const auto& record) { return record.token_count; });
   return {{"busiest_link_seconds_p50", seconds.GetPercentile(50)},
           {"busiest_link_seconds_max", seconds.GetMax()},
           {"ideal_seconds_p50", ideal.GetPercentile(50)},
-          {"tokens_per_second_limit", DivideOrNan(tokens.GetSum(), seconds.GetSum())}};
+          {"tokens_per_second_limit", DivideOrNan(SumServedTokens(steps), seconds.GetSum())}};
 }
 
 Json SummarizeTimes(const ClusterConfig& config, const std::vector<StepRecord>& steps) {
@@ -105,7 +115,6 @@ Json SummarizeTimes(const ClusterConfig& config, const std::vector<StepRecord>& 
                            [&](const auto& record) { return record.GetIdealSeconds(config); });
   const Distribution bytes(steps,
                            [](const auto& record) { return record.metrics.total_link_bytes; });
-  const Distribution tokens(steps, [](const auto& record) { return record.token_count; });
   return {{"step_seconds_p50", seconds.GetPercentile(50)},
           {"step_seconds_p99", seconds.GetPercentile(99)},
           {"step_seconds_max", seconds.GetMax()},
@@ -115,7 +124,7 @@ Json SummarizeTimes(const ClusterConfig& config, const std::vector<StepRecord>& 
           {"time_ratio_p99", ratios.GetPercentile(99)},
           {"time_ratio_total", DivideOrNan(seconds.GetSum(), ideal.GetSum())},
           {"link_bytes_per_second", DivideOrNan(bytes.GetSum(), seconds.GetSum())},
-          {"tokens_per_second", DivideOrNan(tokens.GetSum(), seconds.GetSum())}};
+          {"tokens_per_second", DivideOrNan(SumServedTokens(steps), seconds.GetSum())}};
 }
 
 Json ConvertTreeToJson(const PlannerSample& sample) {
@@ -197,11 +206,7 @@ void RunReport::OptimizeStep(StepRecord& record) {
       std::min(metrics.load_ratio, ComputeAchievableRatio(scenario_.config, *problem));
 }
 
-std::uint64_t RunReport::CountTokens() const {
-  std::uint64_t token_count = 0;
-  for (const StepRecord& record : steps_) token_count += record.token_count;
-  return token_count;
-}
+double RunReport::CountServedTokens() const { return SumServedTokens(steps_); }
 
 Json RunReport::MakeConfigJson() const {
   Json faults = Json::array();
@@ -225,7 +230,7 @@ Json RunReport::MakeConfigJson() const {
 }
 
 Json RunReport::MakeSummaryJson() const {
-  Json json = SummarizeCounts(steps_, CountTokens());
+  Json json = SummarizeCounts(steps_);
   json.update(SummarizeLinkTimes(scenario_.config, steps_));
   json.update(SummarizeLoads(steps_));
   json.update(SummarizeTimes(scenario_.config, steps_));

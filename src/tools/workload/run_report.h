@@ -34,7 +34,8 @@ class RunReport {
 
   [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
   [[nodiscard]] const std::vector<std::string>& GetErrors() const { return errors_; }
-  [[nodiscard]] std::uint64_t CountTokens() const;
+  // Counts the routed tokens of the acknowledged steps: the dividend of each throughput.
+  [[nodiscard]] double CountServedTokens() const;
   [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }
   [[nodiscard]] nlohmann::ordered_json ConvertToJson() const;
   [[nodiscard]] nlohmann::ordered_json MakeSummaryJson() const;

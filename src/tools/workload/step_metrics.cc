@@ -5,12 +5,6 @@
 namespace hulmesh {
 namespace {
 
-std::size_t CountRoutedTokens(const MachineSet& members, const StepTokens& tokens) {
-  std::size_t count = 0;
-  for (const MachineId machine : members.ToVector()) count += tokens.CountRoutedTokens(machine);
-  return count;
-}
-
 struct LinkLoad {
   double dispatch = 0;
   double combine = 0;
@@ -112,9 +106,10 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
                 : TorusBound{.ratio = kUndefined};
   metrics.mean_link_bytes =
       static_cast<double>(metrics.total_link_bytes) / std::max(1, live_link_count);
+  metrics.routed_token_count = tokens.CountRoutedTokens(view.members);
   metrics.links_per_token =
       static_cast<double>(traffic.dispatch_record_count) /
-      static_cast<double>(std::max<std::size_t>(1, CountRoutedTokens(view.members, tokens)));
+      static_cast<double>(std::max<std::uint64_t>(1, metrics.routed_token_count));
   if (!has_bound) return metrics;
   const PlacementRows& rows = placement.GetRows();
   metrics.problem = std::make_shared<const RoutingProblem>(RoutingProblem{

@@ -64,8 +64,9 @@ struct StepMetrics {
   double busiest_link_load = 0;
   std::uint64_t busiest_link_bytes = 0;  // The most bytes on any link.
   std::uint64_t total_link_bytes = 0;
-  double mean_link_bytes = 0;  // Over the links that are up.
-  double links_per_token = 0;  // Over the tokens that use an expert.
+  double mean_link_bytes = 0;            // Over the links that are up.
+  std::uint64_t routed_token_count = 0;  // Without padding, refused tokens and those of dead ranks.
+  double links_per_token = 0;            // Over those tokens.
 };
 
 // `view` describes the end of the step. Each byte counts at the capacity that its link had when it

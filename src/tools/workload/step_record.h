@@ -32,7 +32,7 @@ struct StepRecord {
   int layer = 0;
   bool is_acknowledged = true;
   std::string failure_reason;
-  std::uint64_t token_count = 0;
+  std::uint64_t token_count = 0;       // With padding.
   std::optional<TokenCounts> results;  // Empty for the planner, as is `step_seconds`.
   std::optional<double> step_seconds;
   StepMetrics metrics;

@@ -22,6 +22,12 @@ std::size_t StepTokens::CountRoutedTokens(std::size_t machine) const {
   return count;
 }
 
+std::size_t StepTokens::CountRoutedTokens(const MachineSet& machines) const {
+  std::size_t count = 0;
+  for (const MachineId machine : machines.ToVector()) count += CountRoutedTokens(machine);
+  return count;
+}
+
 void StepTokens::ClearToken(std::size_t machine, std::size_t index) {
   std::ranges::fill(std::span(expert_ids[machine]).subspan(index * top_k, top_k), kNoExpert);
 }

@@ -23,6 +23,7 @@ struct StepTokens {
   [[nodiscard]] std::size_t GetTotalTokenCount() const;
   // Counts the tokens of `machine` that are not padding.
   [[nodiscard]] std::size_t CountRoutedTokens(std::size_t machine) const;
+  [[nodiscard]] std::size_t CountRoutedTokens(const MachineSet& machines) const;
   [[nodiscard]] std::span<const ExpertId> GetToken(std::size_t machine, std::size_t index) const {
     return std::span(expert_ids[machine]).subspan(index * top_k, top_k);
   }
