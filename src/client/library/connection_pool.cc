@@ -14,7 +14,8 @@ namespace {
 
 // Up to this many writes take less time than waking the threads of their connections.
 constexpr std::size_t kMaxDirectWriteCount = 4;
-constexpr std::size_t kRanksPerThread = 4;
+// One event loop keeps up with this many shards of its nodes.
+constexpr std::size_t kShardsPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 32;
 constexpr int kOtherDescriptorCount = 192;
 // A polling thread ignores its connections during a call of the task. If the call blocks
@@ -45,9 +46,11 @@ void SetTimerInterval(const FileDescriptor& timer, Duration interval) {
   timerfd_settime(timer.Get(), 0, &setting, nullptr);
 }
 
-std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
+std::size_t SelectThreadCount(const GroupDescription& group, int requested_count) {
+  const std::size_t rank_count = group.ranks.size();
   if (requested_count > 0) return std::min<std::size_t>(requested_count, rank_count);
-  return std::min<std::size_t>({(rank_count + kRanksPerThread - 1) / kRanksPerThread,
+  const std::size_t shard_count = rank_count * group.data_thread_count;
+  return std::min<std::size_t>({(shard_count + kShardsPerThread - 1) / kShardsPerThread, rank_count,
                                 static_cast<std::size_t>(GetAvailableCpuCount()), kMaxThreadCount});
 }
 
@@ -56,7 +59,7 @@ std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
 ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
                                EventHandler handler)
     : handler_(std::move(handler)),
-      loops_(SelectThreadCount(group.ranks.size(), thread_count)),
+      loops_(SelectThreadCount(group, thread_count)),
       stop_event_(CreateEvent()) {
   if (group.ranks.empty()) return;
   RaiseDescriptorLimit(static_cast<int>(group.ranks.size()) + kOtherDescriptorCount);

@@ -123,7 +123,8 @@ ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOp
 
 GroupDescription DescribeGroup(const StateDirectory& state_directory,
                                const ClientOptions& options) {
-  const ClusterSettings settings = GetSettings(LoadClusterConfig(state_directory));
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const ClusterSettings settings = GetSettings(config);
   const ClientDescription client = DescribeClient(settings, options);
   Require(options.group_name.empty() || !options.world.empty(), "group_name={} needs a world",
           options.group_name);
@@ -145,7 +146,8 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
   return {.settings = settings,
           .ranks{sorted_ranks.begin(), sorted_ranks.end()},
           .session{client, group, sorted_ranks, world, local_machines, settings.window,
-                   settings.has_client_experts}};
+                   settings.has_client_experts},
+          .data_thread_count = config.data_thread_count};
 }
 
 }  // namespace internal

@@ -12,6 +12,7 @@ struct GroupDescription {
   ClusterSettings settings;
   std::vector<int> ranks;
   SessionOptions session;
+  int data_thread_count = 1;  // Of each node.
   std::shared_ptr<MemoryPool> memory_pool = std::make_shared<MemoryPool>();
 };
 
