@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "numeric/partial_sum.h"
-
 namespace hulmesh::internal {
 namespace {
 
@@ -15,7 +13,6 @@ constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
-constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
 
 }  // namespace
 
@@ -31,7 +28,8 @@ struct ExpertService::Workspace {
   std::size_t expert_count = 0;  // Of all layers of `requests`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
-  std::vector<std::uint16_t> outputs;
+  std::shared_ptr<void> outputs;  // BF16 rows, in the order of GetSlotIndexes.
+  std::size_t output_capacity_bytes = 0;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot index; null if the expert failed.
 };
 
@@ -208,7 +206,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);
     // The next call overlaps with the weighting and sending of this one's outputs.
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
-    SendTerms(workspace);
+    SendTerms(workspace, /*owns_outputs=*/true);
     workspace.requests = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
@@ -250,8 +248,11 @@ Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   workspace.requests.GroupRows(group_);
   const auto slots = workspace.requests.GetSlots();
   const auto indexes = workspace.requests.GetSlotIndexes();
-  workspace.outputs.resize(
-      std::max(workspace.outputs.size(), slots.size() * group_.settings.hidden_size));
+  const std::size_t output_bytes = slots.size() * 2 * group_.settings.hidden_size;
+  if (output_bytes > workspace.output_capacity_bytes) {
+    workspace.outputs = group_.memory_pool->Allocate(output_bytes);
+    workspace.output_capacity_bytes = output_bytes;
+  }
   workspace.slot_outputs.assign(slots.size(), nullptr);
   workspace.start_time = Clock::now();
   const ModelGate::ExpertScope scope(calls_.GetModelGate(), workspace.requests.GetModelHash());
@@ -278,7 +279,8 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
   const std::size_t row_bytes = group_.settings.GetRowBytes(dtype);
   const std::shared_ptr<void>& storage = workspace.requests.GetStorage();
   const auto rows = std::as_bytes(std::span(first.row, indexes.size() * row_bytes));
-  const std::span output(&workspace.outputs[begin * hidden_size], indexes.size() * hidden_size);
+  const std::span output(static_cast<std::uint16_t*>(workspace.outputs.get()) + begin * hidden_size,
+                         indexes.size() * hidden_size);
   workspace.experts.clear();
   workspace.row_counts.clear();
   for (const std::uint32_t index : indexes) {
@@ -304,7 +306,7 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
         std::memcpy(output.data(), own_output.data(), output.size_bytes());  // Other layers follow.
       } else {
         accept_rows(own_output, 0, indexes.size());
-        SendTerms(workspace);
+        SendTerms(workspace, /*owns_outputs=*/false);
       }
     };
     const GroupedExpertBatch batch{
@@ -342,39 +344,24 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
   }
 }
 
-void ExpertService::SendTerms(Workspace& workspace) const {
+void ExpertService::SendTerms(Workspace& workspace, bool owns_outputs) const {
   if (std::exchange(workspace.has_replied, true)) return;
-  std::span requests = workspace.requests.GetRequests();
-  std::span slots = workspace.requests.GetSlots();
-  std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
-  const Duration row_time =
-      (Clock::now() - workspace.start_time) / std::max<std::ptrdiff_t>(1, std::ssize(slots));
+  const Duration row_time = (Clock::now() - workspace.start_time) /
+                            std::max<std::ptrdiff_t>(1, std::ssize(workspace.slot_outputs));
   const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
-  const int hidden_size = group_.settings.hidden_size;
-  const std::size_t term_bytes = std::size_t{2} * hidden_size;
-  const auto append_replies = [&](MessageStream& stream) {
-    for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
-         requests = requests.subspan(1)) {
-      const auto [request_id, slot_count] = requests.front();
-      ExpertReply reply{.request_id = request_id,
-                        .row_nanoseconds = row_nanoseconds,
-                        .is_model_changing = workspace.is_model_changing};
-      for (std::size_t slot = 0; slot < slot_count; ++slot) {
-        if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
-      }
-      const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_count;
-      stream.AppendHeader(reply, term_count * term_bytes);
-      for (std::size_t slot = 0; slot < term_count; ++slot) {
-        ComputeTerm(slots[slot].weight, outputs[slot], hidden_size, stream.AppendSpace(term_bytes));
-      }
-      slots = slots.subspan(slot_count);
-      outputs = outputs.subspan(slot_count);
-      byte_count += term_count * term_bytes;
-    }
-  };
-  while (!requests.empty() &&
-         workspace.connection->WriteReplies(workspace.generation, append_replies)) {
+  ReplyBatch replies(
+      workspace.requests, workspace.slot_outputs,
+      {.row_nanoseconds = row_nanoseconds, .is_model_changing = workspace.is_model_changing},
+      group_.settings.hidden_size);
+  while (!replies.IsEmpty() &&
+         workspace.connection->WriteReplyBatch(workspace.generation, replies)) {
   }
+  if (replies.IsEmpty()) return;
+  // Waiting for space would let a paused node block the experts of other ranks.
+  if (owns_outputs) workspace.output_capacity_bytes = 0;
+  replies.CopyBorrowedData(owns_outputs ? std::move(workspace.outputs) : nullptr,
+                           *group_.memory_pool);
+  workspace.connection->QueueReplyBatch(workspace.generation, std::move(replies));
 }
 
 }  // namespace hulmesh::internal

@@ -80,8 +80,9 @@ class ExpertService {
   void RunWatchdog(const std::stop_token& stop);
   // Returns how long the calls took.
   Duration RunExperts(int rank, Workspace& workspace);
-  // Answers the requests of `workspace` that have no reply yet.
-  void SendTerms(Workspace& workspace) const;
+  // Answers the requests of `workspace` that have no reply yet. Without `owns_outputs`, their
+  // output rows are valid only during this call.
+  void SendTerms(Workspace& workspace, bool owns_outputs) const;
   // Runs the rows [begin, end) of `workspace`, which have one layer and dtype.
   void RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace);
 

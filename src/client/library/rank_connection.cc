@@ -67,6 +67,7 @@ void RankConnection::CloseSocket() {
   // A forked child may share the socket, so closing it would not end the registration.
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, stream_->GetDescriptor(), nullptr);
   stream_.reset();
+  reply_batches_.clear();
   uploads_.clear();
   downloads_.clear();
   dispatches_.clear();
@@ -248,6 +249,11 @@ void RankConnection::Write() {
   // Rows wait for an empty queue, which bounds the delay of expert replies and the memory that a
   // paused node ties up.
   if (uploads_.empty() || stream_->HasOutput()) stream_->Flush();
+  while (!reply_batches_.empty() && !stream_->HasOutput()) {
+    reply_batches_.front().AppendReplies(*stream_);
+    if (reply_batches_.front().IsEmpty()) reply_batches_.pop_front();
+    stream_->Flush();
+  }
   while (!uploads_.empty() && !stream_->HasOutput()) {
     QueueRows(uploads_.front());
     stream_->MarkOutput();
@@ -335,6 +341,21 @@ void RankConnection::RefuseDispatch(CallIndex index) {
 
 void RankConnection::SendReplies(std::uint64_t generation, ByteView messages) {
   WriteReplies(generation, [&](MessageStream& stream) { stream.Append(messages); });
+}
+
+bool RankConnection::WriteReplyBatch(std::uint64_t generation, ReplyBatch& replies) {
+  bool has_space = false;
+  WriteReplies(generation, [&](MessageStream& stream) {
+    if (stream.HasOutput()) Write();
+    has_space = !stream.HasOutput();
+    replies.AppendReplies(stream);
+  });
+  return has_space;
+}
+
+void RankConnection::QueueReplyBatch(std::uint64_t generation, ReplyBatch replies) {
+  WriteReplies(generation,
+               [&](MessageStream& /*stream*/) { reply_batches_.push_back(std::move(replies)); });
 }
 
 void RankConnection::SendBorrowedReplies(std::uint64_t generation,

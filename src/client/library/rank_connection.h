@@ -9,6 +9,7 @@
 #include "client/library/client_step.h"
 #include "client/library/expert_requests.h"
 #include "client/library/message_stream.h"
+#include "client/library/reply_batch.h"
 
 namespace hulmesh::internal {
 
@@ -68,18 +69,12 @@ class RankConnection {
 
   // Writes `messages`, unless the connection has been replaced since `generation`.
   void SendReplies(std::uint64_t generation, ByteView messages);
-  // The same for the messages that `append` appends to its MessageStream. Returns whether it was
-  // called.
-  template <typename Append>
-  bool WriteReplies(std::uint64_t generation, const Append& append) {
-    const std::lock_guard lock(mutex_);
-    if (!stream_ || generation != generation_) return false;
-    has_recent_output_ = true;
-    append(*stream_);
-    Write();
-    return true;
-  }
-  // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
+  // Writes some of `replies`. Returns false if the shared memory is full or the connection has been
+  // replaced.
+  [[nodiscard]] bool WriteReplyBatch(std::uint64_t generation, ReplyBatch& replies);
+  // Writes all of `replies` as space becomes free. Requires that they borrow nothing.
+  void QueueReplyBatch(std::uint64_t generation, ReplyBatch replies);
+  // As SendReplies, without a copy: the terms must stay valid until CopyBorrowedBytes.
   void SendBorrowedReplies(std::uint64_t generation, std::span<const ExpertReply> replies);
   void CopyBorrowedBytes();
 
@@ -99,6 +94,16 @@ class RankConnection {
     std::size_t count = 0;
   };
 
+  // Lets `append` append to the MessageStream, and writes, unless the connection has been replaced
+  // since `generation`.
+  template <typename Append>
+  void WriteReplies(std::uint64_t generation, const Append& append) {
+    const std::lock_guard lock(mutex_);
+    if (!stream_ || generation != generation_) return;
+    has_recent_output_ = true;
+    append(*stream_);
+    Write();
+  }
   void HandleMessage(const ClientMessageView& message, ByteView encoded, ConnectionEvents& events,
                      std::vector<RowCount>& row_counts);
   void HandleResultRow(const ResultRow& row, ConnectionEvents& events,
@@ -123,8 +128,9 @@ class RankConnection {
   std::optional<MessageStream> stream_;
   std::atomic<std::uint64_t> generation_ = 0;
   bool has_recent_output_ = false;
-  std::deque<AttachedStep> uploads_;    // Those with unsent rows.
-  std::deque<AttachedStep> downloads_;  // Those with missing result rows.
+  std::deque<ReplyBatch> reply_batches_;  // Empty unless `stream_` has output.
+  std::deque<AttachedStep> uploads_;      // Those with unsent rows.
+  std::deque<AttachedStep> downloads_;    // Those with missing result rows.
   std::map<CallIndex, Dispatch> dispatches_;
   std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
   ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
