@@ -14,7 +14,8 @@ namespace hulmesh {
 // A byte stream in both directions between two processes, through a ring buffer each way in shared
 // memory. The socket that passed the memory carries only wake-ups and the end of the stream. No
 // position that the peer writes is trusted, but the peer can change the bytes of its own output
-// while they are read. Not thread-safe. Measurements: journal/shared-memory.md.
+// while they are read. One thread at a time may write (GetSpace, Commit, Write and Flush), and
+// another may use the rest. Measurements: journal/shared-memory.md.
 class SharedStream {
  public:
   // Returns how many of the bytes it has consumed.

@@ -14,9 +14,10 @@ ClusterConfig MakePlaneConfig(ClusterConfig config) {
 }  // namespace
 
 ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard_index,
-                       MemoryAdmission& memory, Time now)
+                       MemoryAdmission& memory, Time now, ClientWriter write_to_client)
     : config_(MakePlaneConfig(config)),
       shard_index_(shard_index),
+      write_to_client_(std::move(write_to_client)),
       now_(now),
       transport_(config_, machine, *this),
       router_(MakeRouter(config_, machine)),
@@ -189,6 +190,7 @@ void ShardPlane::HandleUnicast(Channel channel, MachineId /*sender*/, ByteView /
 }
 
 void ShardPlane::SendToClient(ConnectionId connection, ByteView messages) {
+  if (write_to_client_ && write_to_client_(connection, messages)) return;
   output_.emplace_back(
       plane_output::ClientMessages{connection, Bytes(messages.begin(), messages.end())});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "dataplane/shard/data_shard.h"
 #include "dataplane/transport/link_endpoint.h"
@@ -17,9 +18,14 @@ namespace hulmesh {
 // or destroy it.
 class ShardPlane final : public LinkEndpoint, private TransportListener, private ShardEnvironment {
  public:
-  // `memory` is the Node's, and must outlive the plane.
+  // Sends messages to a client, before all that the Node sends later, or returns false. Its result
+  // must be the same throughout an open connection.
+  using ClientWriter = std::function<bool(ConnectionId connection, ByteView messages)>;
+
+  // `memory` is the Node's, and must outlive the plane. The messages that `write_to_client` does
+  // not take pass through the Node.
   ShardPlane(const ClusterConfig& config, MachineId machine, int shard_index,
-             MemoryAdmission& memory, Time now);
+             MemoryAdmission& memory, Time now, ClientWriter write_to_client = {});
 
   // All messages of one Node::TakePlaneInput must be applied before the next link bytes or Poll.
   // Otherwise a record could open a relay between the end of an epoch and the start of the next.
@@ -86,6 +92,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
 
   const ClusterConfig config_;  // With this plane's share of the link rate.
   const int shard_index_;
+  const ClientWriter write_to_client_;
   Time now_;
   Transport transport_;
   const std::unique_ptr<Router> router_;

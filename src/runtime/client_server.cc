@@ -68,13 +68,15 @@ bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
     Client& client = entry.second;
     if (poll_set.IsReadable(client.process)) {
       client.process.Close();
+      const std::lock_guard lock(output_mutex_);
       client.socket.Shutdown();
     }
     const auto consume = [&handler, &entry](ByteView bytes) {
       return entry.second.is_closing ? bytes.size() : handler.HandleClientBytes(entry.first, bytes);
     };
     has_backlog |= client.socket.Receive(poll_set, consume) >= kBacklogBytes;
-    if (client.socket.HasEnded() && !std::exchange(client.is_closing, true)) {
+    if (client.socket.HasEnded() && !client.is_closing) {
+      CloseClient(entry.first);
       handler.HandleClientClosed(entry.first);
     }
   }
@@ -83,10 +85,11 @@ bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
 }
 
 void ClientServer::Flush(const PollSet& poll_set) {
+  const std::lock_guard lock(output_mutex_);
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = entry->second;
     if (client.socket.Flush(poll_set)) {
-      client.stall_start = client.socket.GetOutputBytes() > 0 ? ReadClock() : kNever;
+      RecordOutputProgress(client);
     } else {
       EnforceOutputLimit(client);
     }
@@ -96,12 +99,33 @@ void ClientServer::Flush(const PollSet& poll_set) {
   }
 }
 
+void ClientServer::RecordOutputProgress(Client& client) {
+  client.stall_start = client.socket.GetOutputBytes() > 0 ? ReadClock() : kNever;
+}
+
+bool ClientServer::WriteToSharedMemory(ConnectionId client, ByteView bytes) {
+  const std::lock_guard lock(output_mutex_);
+  const auto found = clients_.find(client);
+  if (found == clients_.end() || !found->second.socket.HasSharedMemory()) return false;
+  if (!found->second.is_closing) found->second.socket.Queue(bytes);
+  return true;
+}
+
+void ClientServer::FlushSharedMemory(ConnectionId client) {
+  const std::lock_guard lock(output_mutex_);
+  const auto found = clients_.find(client);
+  if (found != clients_.end() && found->second.socket.FlushSharedMemory())
+    RecordOutputProgress(found->second);
+}
+
 void ClientServer::SendToClient(ConnectionId client, ByteView bytes) {
+  const std::lock_guard lock(output_mutex_);
   const auto found = clients_.find(client);
   if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes);
 }
 
 std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {
+  const std::lock_guard lock(output_mutex_);
   const auto found = clients_.find(client);
   return found == clients_.end() ? 0 : found->second.socket.GetOutputBytes();
 }
@@ -116,6 +140,7 @@ bool ClientServer::IsClientRunnable(ConnectionId client) const {
 }
 
 void ClientServer::CloseClient(ConnectionId client) {
+  const std::lock_guard lock(output_mutex_);
   const auto found = clients_.find(client);
   if (found != clients_.end()) found->second.is_closing = true;
 }
@@ -126,6 +151,7 @@ void ClientServer::AcceptClients(const PollSet& poll_set) {
     if (clients_.size() < kMaxConnectionCount) {
       ClientSocket socket(std::move(descriptor));
       FileDescriptor process = WatchPeerProcess(socket);
+      const std::lock_guard lock(output_mutex_);
       clients_.emplace(++last_client_id_, Client{std::move(socket), std::move(process)});
       continue;
     }

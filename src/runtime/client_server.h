@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <mutex>
 
 #include "net/link/listener.h"
 #include "protocol/limits.h"
@@ -18,7 +19,8 @@ struct ClientOutputLimit {
 };
 
 // The client socket of one machine and its connections. A connection ends with the process that
-// opened it, even if a forked child still holds its descriptor.
+// opened it, even if a forked child still holds its descriptor. Only WriteToSharedMemory and
+// FlushSharedMemory may be called on other threads than the node's.
 class ClientServer {
  public:
   // A request such as a fetch or the status uses a connection of its own.
@@ -48,6 +50,12 @@ class ClientServer {
   // Writes once to each client that has output.
   void Flush(const PollSet& poll_set);
 
+  // As SendToClient, and in one order with its calls. Returns false, and sends nothing, if `client`
+  // has no shared memory. Requires that the Handler has had bytes of `client`.
+  [[nodiscard]] bool WriteToSharedMemory(ConnectionId client, ByteView bytes);
+  // As Flush, after WriteToSharedMemory has returned true for `client`.
+  void FlushSharedMemory(ConnectionId client);
+
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes);
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
@@ -66,10 +74,14 @@ class ClientServer {
   };
 
   void AcceptClients(const PollSet& poll_set);
+  static void RecordOutputProgress(Client& client);
   void EnforceOutputLimit(Client& client) const;
 
   Listener listener_;
   ClientOutputLimit output_limit_;
+  // Guards the clients' output, and all changes of `clients_` and of `is_closing`. Only the node's
+  // thread makes those changes, so it reads without the lock.
+  mutable std::mutex output_mutex_;
   std::map<ConnectionId, Client> clients_;
   ConnectionId last_client_id_ = 0;
   PollingLayout polling_hint_;

@@ -38,7 +38,7 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
 
 void ClientSocket::EndWithError(const Error& error) {
   spdlog::warn("disconnected a client: {}", error.what());
-  Shutdown();
+  socket_.Shutdown();
   has_ended_ = true;
 }
 
@@ -79,12 +79,14 @@ void ClientSocket::UpdateWakeup(ByteView messages) {
 }
 
 bool ClientSocket::Flush(const PollSet& poll_set) {
-  if (!shared_) {
-    if (is_blocked_ && !poll_set.IsWritable(GetDescriptor())) return false;
-    socket_.Flush();
-    is_blocked_ = socket_.HasOutput();
-    return true;
-  }
+  if (shared_) return FlushSharedMemory();
+  if (is_blocked_ && !poll_set.IsWritable(GetDescriptor())) return false;
+  socket_.Flush();
+  is_blocked_ = socket_.HasOutput();
+  return true;
+}
+
+bool ClientSocket::FlushSharedMemory() {
   if (!std::exchange(needs_wakeup_, false) && overflow_.empty()) return true;
   deferred_request_bytes_ = deferred_result_bytes_ = 0;
   const std::size_t previous_bytes = overflow_bytes_;

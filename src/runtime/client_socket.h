@@ -9,7 +9,8 @@
 namespace hulmesh {
 
 // The node's end of a client connection. Its bytes pass through the shared memory that the client
-// has offered or else, for the clients that only ask for something, through the socket.
+// has offered or else, for the clients that only ask for something, through the socket. With shared
+// memory, one thread may call Receive while another calls Queue or FlushSharedMemory.
 class ClientSocket {
  public:
   explicit ClientSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {}
@@ -17,6 +18,7 @@ class ClientSocket {
   [[nodiscard]] const FileDescriptor& GetDescriptor() const { return socket_.GetDescriptor(); }
   // True after Receive has passed on all input of a closed connection.
   [[nodiscard]] bool HasEnded() const { return has_ended_ || socket_.HasEnded(); }
+  [[nodiscard]] bool HasSharedMemory() const { return shared_ != nullptr; }
   [[nodiscard]] std::size_t GetOutputBytes() const {
     return socket_.GetOutputBytes() + overflow_bytes_;
   }
@@ -39,6 +41,8 @@ class ClientSocket {
   void Queue(ByteView bytes);
   // Returns whether the client has accepted any of the output that waited, or none did.
   [[nodiscard]] bool Flush(const PollSet& poll_set);
+  // The same. Requires HasSharedMemory.
+  [[nodiscard]] bool FlushSharedMemory();
   // As in BufferedSocket.
   void Shutdown();
 

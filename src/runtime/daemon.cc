@@ -74,7 +74,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
                  is_short_of_cpus_ || config_.GetPlaneCount() > 0),
         node_(config_, options_, *this, disk_, ReadClock()) {
     for (int index = 0; index < config_.GetPlaneCount(); ++index)
-      data_threads_.emplace_back(config_, machine, index, node_, links_);
+      data_threads_.emplace_back(config_, machine, index, node_, links_, clients_);
     LoadFaults();
     SetHostAddresses(deployment_);
   }

@@ -2,19 +2,22 @@
 
 #include <pthread.h>
 
+#include <set>
+
 #include "net/link/heartbeat_channel.h"
 #include "runtime/memory_trimmer.h"
 
 namespace hulmesh {
 
 DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
-                       const LinkSet& node_links)
+                       const LinkSet& node_links, ClientServer& clients)
     : config_(config),
       machine_(machine),
       shard_index_(shard_index),
       node_(node),
       memory_(node.GetMemoryAdmission()),
       node_links_(node_links),
+      clients_(clients),
       thread_(std::bind_front(&DataThread::Run, this)) {}
 
 DataThread::~DataThread() {
@@ -72,7 +75,18 @@ void DataThread::Run(const std::stop_token& stop_token) {
 }
 
 void DataThread::RunPlane(const std::stop_token& stop_token) {
-  ShardPlane plane(config_, machine_, shard_index_, memory_, ReadClock());
+  std::set<ConnectionId> unflushed_clients;
+  const auto write_to_client = [&](ConnectionId client, ByteView messages) {
+    const bool is_written = clients_.WriteToSharedMemory(client, messages);
+    if (is_written) unflushed_clients.insert(client);
+    return is_written;
+  };
+  ShardPlane plane(config_, machine_, shard_index_, memory_, ReadClock(), write_to_client);
+  const auto send_output = [&] {
+    for (const ConnectionId client : std::exchange(unflushed_clients, {}))
+      clients_.FlushSharedMemory(client);
+    output_.Send(plane.TakeOutput());
+  };
   PlaneLinks links(config_, node_links_, plane);
   PollSet poll_set;
   MemoryTrimmer trimmer(MemoryTrimmer::Scope::kThread);
@@ -98,9 +112,9 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
     std::size_t link_bytes = links.Receive(poll_set);
     const Time now = ReadClock();
     plane.Poll(now);
-    output_.Send(plane.TakeOutput());
+    send_output();
     link_bytes += links.Transmit(poll_set);
-    output_.Send(plane.TakeOutput());
+    send_output();
     trimmer.FinishRound(link_bytes, now);
   }
 }

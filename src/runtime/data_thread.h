@@ -5,6 +5,7 @@
 
 #include "io/mailbox.h"
 #include "net/link/plane_links.h"
+#include "runtime/client_server.h"
 
 namespace hulmesh {
 
@@ -14,7 +15,7 @@ class DataThread {
  public:
   // The references must outlive the object.
   DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
-             const LinkSet& node_links);
+             const LinkSet& node_links, ClientServer& clients);
   DataThread(const DataThread&) = delete;
   DataThread& operator=(const DataThread&) = delete;
   ~DataThread();
@@ -45,6 +46,7 @@ class DataThread {
   Node& node_;
   MemoryAdmission& memory_;
   const LinkSet& node_links_;
+  ClientServer& clients_;
   Mailbox<Input> input_;
   Mailbox<PlaneOutput> output_;
   Time send_time_{};            // Of the latest input.
