@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <thread>
 
 #include "io/clock.h"
 #include "io/temporary_directory.h"
@@ -135,6 +136,58 @@ TEST_F(ClientServerTest, DefersRowsUntilAnotherMessageFollowsOrManyHaveCollected
   const Bytes row(SharedStream::kMinRingBytes / 2);
   EXPECT_GT(count_visible_bytes(EncodeClientMessage(ExpertRequest{.row = row})), row.size());
   EXPECT_GT(count_visible_bytes(EncodeClientMessage(ResultRow{0, {.row = row}})), row.size());
+}
+
+TEST_F(ClientServerTest, KeepsMessagesOfOtherThreadsWholeAndBeforeLaterOnes) {
+  constexpr std::uint32_t kThreadCount = 3;
+  constexpr std::uint32_t kRowCount = 28;  // Of each thread.
+  constexpr std::size_t kRowBytes = 32 << 10;
+  static_assert(kRowBytes * kRowCount * kThreadCount > SharedStream::kMinRingBytes);
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  SharedStream stream = SharedStream::Offer(socket.Get());
+  ASSERT_EQ(stream.Write(ViewAsBytes('x')), 1U);
+  ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  std::atomic<std::uint32_t> finished_count = 0;
+  const auto write_rows = [&](std::uint32_t thread_index) {
+    const Bytes row(kRowBytes, thread_index);
+    for (std::uint32_t token = 0; token < kRowCount; ++token) {
+      EXPECT_TRUE(server_.WriteToSharedMemory(
+          client_, EncodeClientMessage(ResultRow{thread_index, {token, 0, row}})));
+      server_.FlushSharedMemory(client_);
+    }
+    ++finished_count;
+  };
+  std::array<std::jthread, kThreadCount> threads;
+  for (std::uint32_t index = 0; index < kThreadCount; ++index)
+    threads[index] = std::jthread(write_rows, index);
+  ASSERT_TRUE(RunUntil([&] { return finished_count == kThreadCount; }));
+  server_.SendToClient(client_, EncodeClientMessage(Sealed{}));
+
+  std::array<std::uint32_t, kThreadCount> row_counts{};
+  bool is_sealed = false;
+  const auto read_messages = [&](ByteView bytes) {
+    ByteView remaining = bytes;
+    while (const auto message = TakeClientMessage(remaining)) {
+      EXPECT_FALSE(std::exchange(is_sealed, message->type == Sealed::kType));
+      if (is_sealed) continue;
+      const auto [thread_index, result] = Decode<ResultRow>(message->body);
+      EXPECT_EQ(result.token_index, row_counts.at(thread_index)++);
+      EXPECT_TRUE(std::ranges::equal(result.row, Bytes(kRowBytes, thread_index)));
+    }
+    return bytes.size() - remaining.size();
+  };
+  EXPECT_TRUE(RunUntil([&] { return stream.Receive(read_messages).has_value() && is_sealed; }));
+  for (const std::uint32_t row_count : row_counts) EXPECT_EQ(row_count, kRowCount);
+}
+
+TEST_F(ClientServerTest, LeavesConnectionWithoutSharedMemoryToTheNodeThread) {
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  ASSERT_EQ(write(socket.Get(), "x", 1), 1);
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  EXPECT_FALSE(server_.WriteToSharedMemory(client_, EncodeClientMessage(Sealed{})));
+  EXPECT_FALSE(server_.WriteToSharedMemory(client_ + 1, EncodeClientMessage(Sealed{})));
+  EXPECT_EQ(server_.GetUnreadBytes(client_), 0U);
 }
 
 TEST_F(ClientServerTest, DisconnectsClientThatDoesNotReadItsSharedMemory) {

@@ -10,6 +10,7 @@
 
 #include <future>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "io/buffered_socket.h"
@@ -41,10 +42,10 @@ void WaitUntilReadable(int descriptor) {
   Require<IoError>(poll(&entry, 1, 30'000) == 1, "the client sent nothing for 30 s");
 }
 
-Bytes MakeRow(std::uint16_t value) {
-  const std::vector<std::uint16_t> elements(kHiddenSize, value);
+Bytes MakeRow(std::uint16_t value, int hidden_size = kHiddenSize) {
+  const std::vector<std::uint16_t> elements(hidden_size, value);
   const auto* bytes = reinterpret_cast<const std::uint8_t*>(elements.data());
-  return {bytes, bytes + std::ptrdiff_t{2} * kHiddenSize};
+  return {bytes, bytes + std::ptrdiff_t{2} * hidden_size};
 }
 
 // The node's end of one connection.
@@ -108,7 +109,7 @@ class ClientTest : public testing::Test {
                               .placement = {{0, 1, 2, 3}},
                               .expert_count = 4,
                               .top_k = 2,
-                              .hidden_size = kHiddenSize,
+                              .hidden_size = hidden_size_,
                               .expert_mode = ExpertMode::kClient});
     for (MachineId machine = 0; machine < kRankCount; ++machine) {
       std::filesystem::create_directories(state.GetMachineDirectory(machine));
@@ -183,6 +184,7 @@ class ClientTest : public testing::Test {
     EXPECT_THAT(result[1].output.last(kHiddenSize), Each(0));
   }
 
+  int hidden_size_ = kHiddenSize;
   std::vector<std::uint16_t> input_ =
       std::vector<std::uint16_t>(std::size_t{2} * kHiddenSize, kOne);
   const std::vector<std::int32_t> expert_ids_ = {3, 1, -1, -1};
@@ -442,6 +444,55 @@ TEST_F(ClientTest, SendsOutputFromMemoryOfTheGroupedFunctionOnce) {
     EXPECT_EQ(reply.request_id, request_id);
     EXPECT_THAT(reply.terms, testing::ElementsAreArray(two_row_));
   }
+}
+
+// The parameter says whether the function passes an output of its own, which it then overwrites.
+class FullRingTest : public ClientTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(BatchOutputAndOwnOutput, FullRingTest, testing::Bool());
+
+TEST_P(FullRingTest, KeepsTermsAndServesOtherRankWhileNodeDoesNotRead) {
+  constexpr std::uint16_t kBatchRequestCount = 96;
+  constexpr std::uint16_t kRequestCount = 8 * kBatchRequestCount;
+  hidden_size_ = 8192;
+  ASSERT_GT(std::size_t{4} * hidden_size_ * kRequestCount, SharedStream::kMaxRingBytes);
+  std::atomic<std::size_t> computed_row_count = 0;
+  const auto copy_rows = [&](const GroupedExpertBatch& batch) {
+    std::vector<std::uint16_t> own_output(batch.output.size());
+    std::memcpy(GetParam() ? own_output.data() : batch.output.data(), batch.rows.data(),
+                batch.rows.size());
+    if (GetParam()) batch.send_output(own_output);
+    std::ranges::fill(own_output, 0);
+    computed_row_count += batch.row_count;
+  };
+  Connect({.expert_concurrency = 1, .grouped_expert_function = copy_rows});
+  const auto send_request = [&](int rank, std::uint16_t request_id) {
+    const auto expert = static_cast<ExpertId>(2 * rank);
+    nodes_[rank]->Send(ExpertRequest{.request_id = request_id,
+                                     .slots = {{0, expert, 1}, {1, expert, 2}},
+                                     .row = MakeRow(kOne + request_id, hidden_size_),
+                                     .model_hash = HashModelId("")});
+  };
+  for (std::uint16_t request_id = 0; request_id < kRequestCount; ++request_id) {
+    send_request(0, request_id);
+    if ((request_id + 1) % kBatchRequestCount != 0) continue;
+    nodes_[0]->Send(ExpertBatchEnd{});
+    while (computed_row_count < std::size_t{2} * (request_id + 1)) std::this_thread::yield();
+  }
+  send_request(1, 0);
+  nodes_[1]->Send(ExpertBatchEnd{});
+  EXPECT_EQ(nodes_[1]->Receive<ExpertReply>().failed_slots, 0U);
+
+  std::set<std::uint64_t> request_ids;
+  for (int count = 0; count < kRequestCount; ++count) {
+    const auto reply = nodes_[0]->Receive<ExpertReply>();
+    request_ids.insert(reply.request_id);
+    const Bytes expected_terms =
+        ConcatenateBytes(std::array<ByteView, 2>{MakeRow(kOne + reply.request_id, hidden_size_),
+                                                 MakeRow(kTwo + reply.request_id, hidden_size_)});
+    ASSERT_TRUE(Bytes(reply.terms.begin(), reply.terms.end()) == expected_terms)
+        << "request_id=" << reply.request_id;
+  }
+  EXPECT_EQ(request_ids.size(), kRequestCount);
 }
 
 TEST_F(ClientTest, RefusesOnlyTheSlotsOfTheExpertThatThrows) {
