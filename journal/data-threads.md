@@ -14,7 +14,7 @@ transport, router and sockets.
 | **A plane for each shard: its own transport, router and connections** | Chosen. The routing code is unchanged |
 | 1/N of the emulated rate for each connection | Not built. Backups travel on the node's connection, and an idle connection's share would be lost. One token bucket with a lock serves all |
 | Heartbeats on each connection, to detect a stalled thread | Not built. The node would reconnect at once. Its loop blocks instead, which the neighbors already detect |
-| A pair of client rings for each shard | Not built. `Sealed`, `DispatchComplete` and `LoadExperts` must follow rows in the other rings. Replies are read in place in the one ring |
+| A pair of client rings for each shard | Not built. `Sealed`, `DispatchComplete` and `LoadExperts` must follow rows in the other rings. The planes [share the one pair](client-path.md) |
 
 ## What the tests found
 
