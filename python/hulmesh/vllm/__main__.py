@@ -17,6 +17,7 @@ from hulmesh._cluster_directory import ClusterDirectory
 from hulmesh.vllm import LOAD_FORMAT
 
 _POLL_INTERVAL_SECONDS = 0.2
+_STOP_TIMEOUT_SECONDS = 10
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -75,10 +76,24 @@ class EngineProcess:
         environment = make_environment(rank, arguments.engines)
         self.process = subprocess.Popen(command, env=environment, stdout=2, start_new_session=True)
 
-    def kill_group(self) -> None:
+    def signal_group(self, number: int) -> bool:
+        """Returns False if all processes have ended."""
+        self.process.poll()
         with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGKILL)
-        self.process.wait()
+            os.killpg(self.process.pid, number)
+            return True
+        return False
+
+
+def stop_engines(engines: list[EngineProcess]) -> None:
+    """SIGKILL alone would leave vLLM's shared memory and sockets behind."""
+    engines = [each for each in engines if each.signal_group(signal.SIGTERM)]
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while engines and time.monotonic() < deadline:
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        engines = [each for each in engines if each.signal_group(0)]
+    for engine in engines:
+        engine.signal_group(signal.SIGKILL)
 
 
 def is_listening(address: tuple[str, int]) -> bool:
@@ -97,7 +112,7 @@ def supervise_engines(
     while engines:
         for rank, engine in list(engines.items()):
             if (exit_code := engine.process.poll()) is not None:
-                engines.pop(rank).kill_group()
+                stop_engines([engines.pop(rank)])
                 if not engine.is_ready and rank not in restarted_ranks:
                     sys.exit(f"engine {rank} has failed to start, with exit code {exit_code}")
                 print(f"engine {rank} has ended with exit code {exit_code}", flush=True)
@@ -129,8 +144,7 @@ def main() -> None:
             engines[rank] = EngineProcess(arguments, state_dir, rank)
         supervise_engines(arguments, state_dir, engines)
     finally:
-        for engine in engines.values():
-            engine.kill_group()
+        stop_engines(list(engines.values()))
         directory.remove()
 
 

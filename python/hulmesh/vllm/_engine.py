@@ -71,6 +71,7 @@ class Engine:
         self._options = options
         self._kernel_lock = threading.RLock()
         self._client: Client | None = None
+        self._has_begun_warm_up = False
         register_layers()
 
     def attach_model(self, model: Any) -> None:
@@ -87,6 +88,7 @@ class Engine:
         warm_up_model = worker_class.compile_or_warm_up_model
 
         def warm_up_and_connect(worker: Any) -> Any:
+            self._has_begun_warm_up = True
             result = warm_up_model(worker)
             self._connect_worker(worker.device)
             return result
@@ -108,6 +110,8 @@ class Engine:
     def _wrap_kernel_method(self, method: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(method)
         def call_with_lock(*arguments: Any, **options: Any) -> Any:
+            if not self._has_begun_warm_up:  # A request would get the warm-up's zeros.
+                raise Error(f"vLLM has called {method.__name__} before compile_or_warm_up_model")
             with self._kernel_lock:
                 return method(*arguments, **options)
 
