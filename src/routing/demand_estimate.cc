@@ -5,11 +5,7 @@
 namespace hulmesh {
 
 DemandEstimate::DemandEstimate(const RoutingContext& context)
-    : context_(context),
-      counts_(context.config.GetMachineCount()),
-      variances_(counts_.size()),
-      sent_counts_(counts_.size()),
-      sent_copy_counts_(counts_.size()) {}
+    : context_(context), counts_(context.config.GetMachineCount()), variances_(counts_.size()) {}
 
 void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
                                std::size_t token_count, float weight, float source_weight) {
@@ -34,8 +30,6 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
     if (reached_count == 0) continue;
     counts_[source] += source_weight;
     variances_[source] += source_weight * source_weight;
-    sent_counts_[source] += source_weight;
-    sent_copy_counts_[source] += source_weight * static_cast<float>(reached_count);
     token_count_ += weight;
     backup_count_ += weight * static_cast<float>(request.backup_holders.size());
   }
@@ -64,16 +58,8 @@ float DemandEstimate::GetMeanLoad() const {
          static_cast<float>(context_.graph->GetUsableLinkCount());
 }
 
-float DemandEstimate::GetPortCapacity(MachineId machine) const {
-  float capacity = 0;
-  for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
-    if (context_.graph->IsUsable(link)) capacity += context_.graph->GetEdgeCapacity(link);
-  }
-  return capacity;
-}
-
 float DemandEstimate::GetPortLoad(MachineId machine) const {
-  const float capacity = GetPortCapacity(machine);
+  const float capacity = context_.graph->GetPortCapacity(machine);
   return capacity > 0 ? (counts_[machine] - std::sqrt(variances_[machine])) / capacity : 0;
 }
 
@@ -96,19 +82,8 @@ double DemandEstimate::GetPeakBytes(bool is_two_call) const {
   return std::max<double>(GetMeanBytes(is_two_call), load * bytes);
 }
 
-double DemandEstimate::ComputeLoadRatio(double phase_bytes) const {
-  float switch_load = 1;
-  for (std::size_t machine = 0; machine < counts_.size(); ++machine) {
-    const float capacity = GetPortCapacity(machine);
-    const float count =
-        std::max(counts_[machine] - sent_counts_[machine], sent_copy_counts_[machine]);
-    if (capacity > 0) switch_load = std::max(switch_load, count / capacity);
-  }
-  return phase_bytes / switch_load / static_cast<double>(context_.config.GetResultRowBytes());
-}
-
-double DemandEstimate::ComputeMeanLoadRatio() const {
-  return ComputeLoadRatio(GetMeanLoad() * context_.sizes.GetTermBytes());
+double DemandEstimate::GetMeanCombineBytes() const {
+  return GetMeanLoad() * context_.sizes.GetTermBytes();
 }
 
 DemandEstimate::Shares DemandEstimate::GetShares() const {

@@ -27,10 +27,8 @@ class DemandEstimate {
   // step are only its dispatch.
   [[nodiscard]] double GetMeanBytes(bool is_two_call) const;
   [[nodiscard]] double GetPeakBytes(bool is_two_call) const;
-  // Returns the load ratio of a link with `phase_bytes` in the combine phase, and that of the mean
-  // link.
-  [[nodiscard]] double ComputeLoadRatio(double phase_bytes) const;
-  [[nodiscard]] double ComputeMeanLoadRatio() const;
+  // Returns the mean link's bytes in the combine phase, with each sum counted as one term.
+  [[nodiscard]] double GetMeanCombineBytes() const;
   // Returns a surcharge for each edge that keeps transit traffic off the links of busy hosts.
   [[nodiscard]] std::vector<float> ComputeSurcharges() const;
   [[nodiscard]] Shares GetShares() const;
@@ -40,8 +38,6 @@ class DemandEstimate {
  private:
   // Returns the records on the mean link in each phase.
   [[nodiscard]] float GetMeanLoad() const;
-  // Returns the summed capacity of the links of `machine`.
-  [[nodiscard]] float GetPortCapacity(MachineId machine) const;
   // Returns the records on each link of `machine`, less their sampling error.
   [[nodiscard]] float GetPortLoad(MachineId machine) const;
 
@@ -49,9 +45,6 @@ class DemandEstimate {
   // Per machine: the tokens that it receives or sends, and the variance of that count.
   std::vector<float> counts_;
   std::vector<float> variances_;
-  // Per machine: the tokens that it sends, and their copies on an ideal switch.
-  std::vector<float> sent_counts_;
-  std::vector<float> sent_copy_counts_;
   float token_count_ = 0;
   float backup_count_ = 0;
   float copy_count_ = 0;

@@ -82,4 +82,12 @@ std::vector<LinkId> LinkGraph::BuildSpanningTree() const {
   return tree;
 }
 
+float LinkGraph::GetPortCapacity(MachineId machine) const {
+  float capacity = 0;
+  for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+    if (IsUsable(link)) capacity += GetEdgeCapacity(link);
+  }
+  return capacity;
+}
+
 }  // namespace hulmesh

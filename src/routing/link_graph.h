@@ -44,6 +44,8 @@ class LinkGraph {
   [[nodiscard]] float GetEdgeCapacity(LinkId link) const {
     return std::min(GetCapacity(link), GetCapacity(GetReverseLink(link)));
   }
+  // Returns the summed capacity of the usable edges of `machine`.
+  [[nodiscard]] float GetPortCapacity(MachineId machine) const;
   // Returns the usable edges with a direction below the nominal rate.
   [[nodiscard]] std::span<const LinkId> GetSlowEdges() const { return slow_edges_; }
   // Returns the mean hop count from the lowest member to all members.

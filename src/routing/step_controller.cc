@@ -34,9 +34,10 @@ constexpr double kMinPacedShare = 0.7;
 constexpr float kMinStartedShare = 0.9F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
-// These load ratios are the root's estimates; journal/bugs/NW11-late-prices.md. A step cannot reach
-// 1.2 if its mean link is above the first, and has little margin above the second.
-constexpr double kMaxSkewedMeanRatio = 1.2;
+// These load ratios are the root's estimates; journal/bugs/NW11-late-prices.md. The router cannot
+// reach 1.2 if a lower bound on the busiest link is above the first (journal/routing-replicas.md).
+// A step has little margin if its mean link is above the second.
+constexpr double kMaxSkewedBoundRatio = 1.17;
 constexpr double kMaxUnstretchedMeanRatio = 0.5;
 // The same in a layer's first step, whose solver starts from no prices.
 constexpr double kMaxUnstretchedFirstMeanRatio = 0.35;
@@ -58,7 +59,10 @@ constexpr double kStretchLoadRatioGain = 0.05;
 // It lasts this many round trips, but at most this multiple of its busiest link's time.
 constexpr double kStretchedRoundTripCount = 6;
 constexpr double kMaxStretchFactor = 2;
-// Above this ratio of the mean link, it lasts twice as many round trips.
+// A step that cannot keep the load promise lasts this many. Round trips grow with the queues of the
+// slower resource, so this limits the pace only on saturated CPUs.
+constexpr double kUnskewedRoundTripCount = 2;
+// Above this ratio of the mean link, a stretched step lasts twice as many round trips.
 constexpr double kMaxSingleStretchMeanRatio = 0.8;
 
 std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
@@ -93,6 +97,7 @@ StepController::StepController(RoutingContext& context, const Request& request, 
       next_wave_(first_wave),
       next_report_(first_wave),
       demand_(context),
+      switch_(context.config),
       solver_(context),
       loads_(context.GetLinkIdCount()),
       offered_terms_(context.GetLinkIdCount()),
@@ -111,6 +116,7 @@ void StepController::AddSamples(std::span<const SourceSample> samples, Time now)
     const auto token_count = static_cast<float>(sample.batch_token_count);
     const float weight = token_count / static_cast<float>(sample.token_count);
     demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
+    if (is_priced_) switch_.AddTokens(request, *context_.graph, sample.source, weight);
     sampled_batch_token_count_ += token_count;
     token_count_ += token_count;
     source_count_ = std::max(source_count_, ++sample_count_);
@@ -167,28 +173,39 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   }
 }
 
+void StepController::UpdateSwitchBytes() {
+  if (std::exchange(switch_sample_count_, sample_count_) == sample_count_) return;
+  switch_bytes_ = switch_.ComputeBytes(*context_.placement, request_.layer, *context_.graph);
+}
+
 void StepController::ClassifyDemand() {
-  mean_load_ratio_ = demand_.ComputeMeanLoadRatio();
-  is_skewed_ = mean_load_ratio_ <= kMaxSkewedMeanRatio;
+  UpdateSwitchBytes();
+  mean_load_ratio_ = demand_.GetMeanCombineBytes() / switch_bytes_;
   has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
                     !demand_.IsSimilarTo(levels_.demand);
+  // Until the solver has its bound, the latest comparable step decides.
+  is_skewed_ = mean_load_ratio_ <= kMaxSkewedBoundRatio &&
+               (levels_.phase.empty() ? context_.is_latest_step_skewed || request_.is_held
+                                      : has_new_demand_ || levels_.is_skewed);
   if (request_.is_optional) return;
   is_paced_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) >=
               kMinGuidedSeconds;
   is_held_ = is_skewed_ && request_.is_held;
-  is_stretched_ =
-      is_skewed_ && is_paced_ &&
-      (levels_.load_ratio > kMaxUnstretchedLoadRatio || (has_new_demand_ && !is_held_) ||
-       mean_load_ratio_ >
-           (levels_.phase.empty() ? kMaxUnstretchedFirstMeanRatio : kMaxUnstretchedMeanRatio));
   // A short first step needs no feedback, so the last wave releases all of its tokens.
   is_sending_finished_ |= !is_paced_ && levels_.phase.empty();
+}
+
+bool StepController::IsStretched() const {
+  return is_skewed_ && is_paced_ &&
+         (levels_.load_ratio > kMaxUnstretchedLoadRatio || (has_new_demand_ && !is_held_) ||
+          mean_load_ratio_ >
+              (levels_.phase.empty() ? kMaxUnstretchedFirstMeanRatio : kMaxUnstretchedMeanRatio));
 }
 
 double StepController::EstimateLoadRatio() const {
   if (!objectives_ || reported_count_ <= 0) return 0;
   const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
-  return demand_.ComputeLoadRatio(peak_bytes * token_count_ / reported_count_);
+  return peak_bytes * token_count_ / reported_count_ / switch_bytes_;
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
@@ -208,7 +225,7 @@ void StepController::ScheduleSolver(Time now) {
   }
   const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
                         kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
-  if ((is_short || request_.is_optional) && !is_held_ && solver_token_limit_ == 0 &&
+  if ((is_short || request_.is_optional) && !IsAwaitingSchedule() && solver_token_limit_ == 0 &&
       levels_.graph == context_.graph && levels_.placement == context_.placement &&
       demand_.IsSimilarTo(levels_.demand)) {
     return;
@@ -281,11 +298,13 @@ double StepController::GetPacedSeconds() const {
       std::max({round_trip_time_, max_round_trip_time_, levels_.round_trip_time});
   const double round_trip_count =
       kStretchedRoundTripCount * (mean_load_ratio_ > kMaxSingleStretchMeanRatio ? 2 : 1);
-  const double stretched_seconds =
-      is_stretched_ ? std::min(kMaxStretchFactor * expected_seconds_,
-                               round_trip_count * ConvertToSeconds(loaded_round_trip_time))
-                    : 0;
-  return std::max({seconds, learning_seconds, stretched_seconds, GetMinWaveSeconds()});
+  const double feedback_seconds =
+      IsStretched()              ? round_trip_count * ConvertToSeconds(loaded_round_trip_time)
+      : is_paced_ && !is_skewed_ ? kUnskewedRoundTripCount * ConvertToSeconds(round_trip_time_)
+                                 : 0;
+  return std::max({seconds, learning_seconds,
+                   std::min(kMaxStretchFactor * expected_seconds_, feedback_seconds),
+                   GetMinWaveSeconds()});
 }
 
 Time StepController::GetNextWaveTime() const {
@@ -309,28 +328,39 @@ void StepController::RunSolver(Time now) {
       solver_.GetBatchSize() *
       (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
   const Duration batch_time = ConvertToDuration(
-      is_sending_finished_ && !is_held_ ? seconds / kBackgroundSolverShare : seconds);
+      is_sending_finished_ && !IsAwaitingSchedule() ? seconds / kBackgroundSolverShare : seconds);
   solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
   for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
     solver_.RunBatch(*objectives_, earlier_batch_count_);
 }
 
-// Pools the tokens that the solver and the sources have routed.
-void StepController::UpdateExpectedSeconds() {
+std::optional<double> StepController::EstimateTargetBytes(bool is_overlapped) const {
   const float routed_count = reported_count_ + static_cast<float>(solver_.GetRoutedCount());
-  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 8) {
-    expected_seconds_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call));
-    return;
-  }
+  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 8)
+    return std::nullopt;
   float bytes = 0;
   for (const EdgeLoads* loads : std::array<const EdgeLoads*, 2>{&loads_, &solver_.GetLoads()}) {
     const auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(*loads);
-    bytes += request_.is_two_call
-                 ? objectives_->phase.ComputeTarget(phase_loads) *
-                       context_.sizes.GetDispatchBytes() / context_.sizes.GetTermBytes()
-                 : objectives_->overlap.ComputeTarget(overlapped_loads);
+    bytes += is_overlapped ? objectives_->overlap.ComputeTarget(overlapped_loads)
+                           : objectives_->phase.ComputeTarget(phase_loads);
   }
-  expected_seconds_ = context_.ConvertToLinkSeconds(bytes * token_count_ / routed_count);
+  return bytes * token_count_ / routed_count;
+}
+
+void StepController::UpdateEstimates() {
+  if (objectives_) UpdateSwitchBytes();
+  const std::optional<double> phase_bytes = EstimateTargetBytes(false);
+  // The loads of a solver that is still running, or of the first reports alone, exceed the bound.
+  if (phase_bytes && !IsSolving() &&
+      (solver_token_limit_ > 0 || reported_count_ >= token_count_ / 2))
+    is_skewed_ = *phase_bytes <= kMaxSkewedBoundRatio * switch_bytes_;
+  double bytes = demand_.GetPeakBytes(request_.is_two_call);
+  if (phase_bytes) {
+    bytes = request_.is_two_call
+                ? *phase_bytes * context_.sizes.GetDispatchBytes() / context_.sizes.GetTermBytes()
+                : EstimateTargetBytes(true).value_or(bytes);
+  }
+  expected_seconds_ = context_.ConvertToLinkSeconds(bytes);
 }
 
 LinkObjective::Progress StepController::GetProgress() const {
@@ -346,8 +376,7 @@ LinkObjective::Progress StepController::GetProgress() const {
 }
 
 float StepController::ReleaseTokens(Time now, Wave& wave) {
-  is_held_ = false;
-  UpdateExpectedSeconds();
+  UpdateEstimates();
   const double paced_seconds = GetPacedSeconds();
   // If this wave is late, the sources have continued on the prices of the last one.
   if (!waves_.empty() && waves_.rbegin()->second.released_count > 0) {
@@ -393,31 +422,35 @@ Wave StepController::MakeWave(Time now) {
   }
   if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());
   wave.is_last = is_sending_finished_ && !IsSolving();
-  if (wave.is_last && objectives_) {
-    const double load_ratio =
-        std::max(EstimateLoadRatio() + (is_stretched_ ? kStretchLoadRatioGain : 0),
-                 std::min(levels_.load_ratio, kMaxRetainedLoadRatio) - kLoadRatioDecay);
-    const bool has_late_feedback =
-        expected_seconds_ < kMinTimelyRoundTripCount * ConvertToSeconds(max_round_trip_time_);
-    const double max_load_ratio = has_late_feedback && mean_load_ratio_ > kMaxUncorrectedMeanRatio
-                                      ? kMaxUncorrectedLoadRatio
-                                      : kMaxUnheldLoadRatio;
-    wave.holds_next_step = is_skewed_ && is_paced_ &&
-                           ((has_late_feedback && has_new_demand_) || load_ratio > max_load_ratio);
-    levels_ = {objectives_->phase.GetLevels(),
-               objectives_->overlap.GetLevels(),
-               request_.step,
-               demand_.GetShares(),
-               context_.graph,
-               context_.placement,
-               load_ratio,
-               round_trip_time_};
-    wave.layer_surcharges =
-        EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
-  }
+  if (wave.is_last && objectives_) StoreLevels(wave);
   if (waves_.size() == kCountedWaveCount) waves_.erase(waves_.begin());
   waves_[next_wave_++] = record;
   return wave;
+}
+
+void StepController::StoreLevels(Wave& wave) {
+  const double load_ratio =
+      std::max(EstimateLoadRatio() + (IsStretched() ? kStretchLoadRatioGain : 0),
+               std::min(levels_.load_ratio, kMaxRetainedLoadRatio) - kLoadRatioDecay);
+  const bool has_late_feedback =
+      expected_seconds_ < kMinTimelyRoundTripCount * ConvertToSeconds(max_round_trip_time_);
+  const double max_load_ratio = has_late_feedback && mean_load_ratio_ > kMaxUncorrectedMeanRatio
+                                    ? kMaxUncorrectedLoadRatio
+                                    : kMaxUnheldLoadRatio;
+  wave.is_skewed = is_skewed_;
+  wave.holds_next_step = is_skewed_ && is_paced_ &&
+                         ((has_late_feedback && has_new_demand_) || load_ratio > max_load_ratio);
+  levels_ = {objectives_->phase.GetLevels(),
+             objectives_->overlap.GetLevels(),
+             request_.step,
+             demand_.GetShares(),
+             context_.graph,
+             context_.placement,
+             load_ratio,
+             round_trip_time_,
+             is_skewed_};
+  wave.layer_surcharges =
+      EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
 }
 
 // A link's measured load normally trails the planned one. It is larger if other traffic uses the

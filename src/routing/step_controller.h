@@ -6,6 +6,7 @@
 #include "routing/demand_estimate.h"
 #include "routing/messages.h"
 #include "routing/price_solver.h"
+#include "routing/switch_estimate.h"
 
 namespace hulmesh {
 
@@ -44,10 +45,18 @@ class StepController {
     return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
   }
   [[nodiscard]] bool IsAwaitingSources() const;
+  [[nodiscard]] bool IsAwaitingSchedule() const { return is_held_ && expected_seconds_ < 0; }
   // True while the sources hold their tokens for the solver's prices.
-  [[nodiscard]] bool IsHolding() const { return is_held_ && IsSolving(); }
-  // Decides from the first complete estimate of the demand how the step is held and paced.
+  [[nodiscard]] bool IsHolding() const { return IsAwaitingSchedule() && IsSolving(); }
+  void UpdateSwitchBytes();
+  // Decides from the first complete estimate of the demand whether the step is held.
   void ClassifyDemand();
+  // Returns the least possible maximum of the overlapped or the phase loads, extrapolated to the
+  // whole step from the tokens that the solver and the sources have routed. Empty while those are
+  // too few.
+  [[nodiscard]] std::optional<double> EstimateTargetBytes(bool is_overlapped) const;
+  // True if the step lasts enough round trips for feedback to keep the load promise.
+  [[nodiscard]] bool IsStretched() const;
   [[nodiscard]] double EstimateLoadRatio() const;
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
@@ -55,12 +64,15 @@ class StepController {
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
-  void UpdateExpectedSeconds();
+  // Updates `expected_seconds_` and `is_skewed_`.
+  void UpdateEstimates();
   [[nodiscard]] LinkObjective::Progress GetProgress() const;
   [[nodiscard]] double GetPacedSeconds() const;
   // Fills in the schedule and the surcharges of `wave`, and returns the tokens that it releases.
   float ReleaseTokens(Time now, Wave& wave);
   [[nodiscard]] Wave MakeWave(Time now);
+  // Stores the step's results in `levels_` and in its last wave.
+  void StoreLevels(Wave& wave);
   void AddUnplannedLoads(std::vector<float>& phase_loads,
                          std::vector<float>& overlapped_loads) const;
 
@@ -79,20 +91,22 @@ class StepController {
   Duration max_round_trip_time_{};  // Of the answered waves.
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
-  bool is_paced_ = false;      // By the demand of all sources, it is long enough for feedback.
-  bool is_held_ = false;       // Until the first wave with a schedule.
-  bool is_stretched_ = false;  // It lasts enough round trips for feedback to keep the load promise.
-  bool is_skewed_ = false;     // Some routing may keep that promise.
+  bool is_paced_ = false;        // By the demand of all sources, it is long enough for feedback.
+  bool is_held_ = false;         // The sources wait for the first wave with a schedule.
+  bool is_skewed_ = false;       // As in Wave.
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
+  double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
   bool has_report_ = false;
   Time sample_time_{};           // Of the latest sample.
   bool has_new_sources_ = true;  // Since the last answered wave, so more may be about to start.
   int sample_count_ = 0;
-  int source_count_ = 0;  // With those whose batches are too small for a sample.
+  int switch_sample_count_ = 0;  // The value of the above for `switch_bytes_`.
+  int source_count_ = 0;         // With those whose batches are too small for a sample.
   int idle_report_count_ = 0;
 
   DemandEstimate demand_;
+  SwitchEstimate switch_;
   PriceSolver solver_;
   double sampled_batch_token_count_ = 0;
   double solved_batch_token_count_ =
@@ -103,7 +117,7 @@ class StepController {
 
   float token_count_ = 0;
   float reported_count_ = 0;
-  double expected_seconds_ = -1;
+  double expected_seconds_ = -1;  // Negative until the first schedule.
   EdgeLoads loads_;
   std::vector<float> offered_terms_;  // Per LinkId, as is the next.
   std::vector<float> stalled_terms_;

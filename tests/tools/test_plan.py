@@ -108,6 +108,24 @@ def test_stretch_does_not_multiply_a_step_with_long_round_trips(run_plan):
         assert step["send_seconds"] <= 3.5 * step["busiest_link_seconds"]
 
 
+def test_rebalanced_steps_are_neither_held_nor_stretched(run_hulmesh, run_plan, tmp_path):
+    """The optimizer reaches 1.204 on this placement, and the router 1.25."""
+    run_hulmesh(
+        "place", "--slots", 512, "--output", "placement.json", "--workload=reference", cwd=tmp_path
+    )
+    flags = ("--placement", "placement.json", "--steps", 4, "--optimize", 0)
+    # In virtual time, a held and stretched step sends for 1.15 times its busiest link's time.
+    for step in run_plan(*flags, compression="on")["steps"][2:]:
+        assert step["send_seconds"] <= 0.85 * step["busiest_link_seconds"]
+        assert step["load_ratio"] <= 1.35
+
+
+def test_first_steps_of_balanced_layers_are_neither_held_nor_stretched(run_plan):
+    flags = ("--workload", "balanced", "--steps", 3, "--optimize", 0)
+    for step in run_plan(*flags, compression="on")["steps"][1:]:
+        assert step["send_seconds"] <= 0.9 * step["busiest_link_seconds"]
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]
