@@ -163,3 +163,28 @@ A saturated network loses a few heartbeats long before it loses all of a timeout
 
 The step costs less than the timeout, because the other tokens finish meanwhile. The margin is thin by construction: a stall of 0.31 s evicts. Nothing can do better at a
 cost of 0.35 s, since a stall and a power loss look the same until the stall ends.
+
+## A node's own delay says little about its neighbors
+
+A node added four times the recent delay of its own heartbeat thread to all link timeouts, for several seconds. A pause looks like such a delay. One link keeps a machine in the component,
+so a neighbor that had been paused kept a silent root in office. Between hosts there was a second path: the heartbeats that queued during the pause counted as late, which gave a timeout of up to 3.2 s.
+
+| Option | Verdict |
+|---|---|
+| Let a candidate ignore an unconfirmed link after 1 s, as a root does | At best 1.7 s, and a further rule. Not built |
+| Count only the wait for a CPU, from `schedstat` | A neighbor that was once starved still delays the detection. Not built |
+| Delete the allowance, with nothing in its place | After a stall of a whole host, the first node to resume would close its links in 0.1 s. Not built |
+| **The delay counts neither as silence nor as lateness, and has no later effect** | Chosen |
+
+The allowance had become redundant: within a host, the node asks the kernel whether the neighbor waits for a CPU ([NW8](bugs/NW8-overload-evicts-live-machine.md)), and between hosts it measures the neighbor's lateness.
+Clients' timeouts keep it. A late event loop whose heartbeat thread is punctual still counts as lateness of the neighbors on other hosts.
+
+64 real processes on four cores of a loaded host, `scripts/measure 'tail/decode/pause*after_neighbor*/2'`, one run each. A paused root alone took 761 ms.
+
+| Longest step of the dependent job, ms | Before | After |
+|---|---|---|
+| A machine, after a neighbor's pause of 0.5 s | 1,965 | 758 |
+| The root, after 0.5 s | 1,868 | 760 |
+| The root, after 2.5 s | 4,569 | 754 |
+
+Twelve nodes in three network namespaces shared two cores with 64 busy loops for 15 s. No epoch began, at a round trip of 1 ms or of 300 ms (one run each, with `SCHED_FIFO` permitted).

@@ -19,9 +19,9 @@ constexpr Duration kConfirmationTime = 100ms;
 constexpr int kSilenceLatenessFactor = 8;
 constexpr Duration kMaxLateness = 400ms;
 // With periodic heartbeats, a suspicion is confirmed after their interval and this stall, or after
-// a multiple of the recent delays if that is more.
+// a multiple of their recent lateness if that is more.
 constexpr Duration kToleratedStall = 260ms;
-constexpr int kSuspicionDelayFactor = 6;
+constexpr int kSuspicionLatenessFactor = 6;
 // From the start of a suspicion to its confirmation. It covers a flood of link states.
 constexpr Duration kSuspicionTime = 60ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
@@ -30,7 +30,7 @@ constexpr Duration kMaxStallTime = 30s;
 // If the neighbor's event loop runs, the connection is at fault, and a new one is likely to work.
 // This is several of its longest retransmission timeouts.
 constexpr Duration kMaxConnectionStallTime = 6s;
-// Delays up to this are normal at full load, and do not lengthen the detection of a failure.
+// Delays up to this are normal at full load, and do not lengthen the timeouts of clients.
 constexpr Duration kNormalSchedulingDelay = 100ms;
 constexpr int kSchedulingDelayFactor = 4;
 constexpr Duration kMaxSchedulingDelay = 2s;
@@ -129,6 +129,13 @@ Duration LinkMonitor::GetSchedulingAllowance() const {
 
 void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
   scheduling_delay_.Record(std::min(delay, kNormalSchedulingDelay + kMaxSchedulingDelay), now);
+  // A delay that is still in progress is reported repeatedly, and must count once.
+  delay = std::min(delay, now - std::exchange(scheduling_report_time_, now));
+  if (delay <= Duration{}) return;
+  for (Link& link : links_) {
+    link.last_heartbeat_time = std::min(now, link.GetLastInputTime() + delay);
+    link.announcement_time = std::min(now, link.announcement_time + delay);
+  }
 }
 
 bool LinkMonitor::DetectSilence(Port port, Time now) {
@@ -161,22 +168,22 @@ bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
 }
 
 // Returns the time at which the link's suspicion reaches its next state.
-Time LinkMonitor::GetSuspicionDeadline(const Link& link) const {
+Time LinkMonitor::GetSuspicionDeadline(const Link& link) {
   if (link.session == 0 || link.announced_interval == Duration{} ||
       link.suspicion == Suspicion::kConfirmed) {
     return kNever;
   }
   if (link.suspicion == Suspicion::kPending) return link.suspicion_time + kSuspicionTime;
-  const Duration delay = std::max(scheduling_delay_.Get(), link.heartbeat_lateness.Get());
   return link.GetLastInputTime() - kSuspicionTime +
-         std::max(link.announced_interval + kToleratedStall, kSuspicionDelayFactor * delay);
+         std::max(link.announced_interval + kToleratedStall,
+                  kSuspicionLatenessFactor * link.heartbeat_lateness.Get());
 }
 
 Time LinkMonitor::GetSilenceDeadline(Port port) const {
   const Link& link = links_[port];
   if (link.session == 0) return kNever;
-  Duration timeout = std::max(kBaseSilenceTimeout + GetSchedulingAllowance(),
-                              kSilenceLatenessFactor * link.heartbeat_lateness.Get());
+  Duration timeout =
+      std::max(kBaseSilenceTimeout, kSilenceLatenessFactor * link.heartbeat_lateness.Get());
   if (nominal_rate_ > 0) {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

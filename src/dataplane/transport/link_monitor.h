@@ -43,9 +43,10 @@ class LinkMonitor {
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // Records the fraction of the nominal rate that this machine's CPU time allows on each link.
   void RecordForwardingFraction(float fraction);
-  // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
+  // Records that this process could not run for `delay` before `now`. That time does not count as
+  // a neighbor's silence or lateness, so it must be recorded before the heartbeats that follow it.
   void RecordSchedulingDelay(Duration delay, Time now);
-  // Returns the time that a silence timeout adds for those delays.
+  // Returns the time that the timeouts of this host's clients add for those delays.
   [[nodiscard]] Duration GetSchedulingAllowance() const;
   // Takes the neighbor's measurement; a slow link needs longer for one record.
   void SetInboundCapacity(Port port, float capacity);
@@ -125,13 +126,14 @@ class LinkMonitor {
     bool is_rate_probe_due = false;
   };
 
-  [[nodiscard]] Time GetSuspicionDeadline(const Link& link) const;
+  [[nodiscard]] static Time GetSuspicionDeadline(const Link& link);
   [[nodiscard]] Time GetSilenceDeadline(Port port) const;
 
   double nominal_rate_;
   float forwarding_capacity_ = 1;
   std::array<Link, kPortCount> links_;
   DecayingMaximum scheduling_delay_;
+  Time scheduling_report_time_{};
 };
 
 }  // namespace hulmesh

@@ -50,10 +50,19 @@ TEST(LinkMonitorTest, DropsSuspicionWhenLateProcessReadsItsInput) {
   EXPECT_EQ(FindDetectionTime(monitor, 9s, kSession + 2), 9s + 100ms);
 }
 
-TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenHeartbeatsAreSentLate) {
+TEST(LinkMonitorTest, CountsOwnPauseOnceAndNotAsSilence) {
   LinkMonitor monitor = MakeConnectedMonitor();
-  monitor.RecordSchedulingDelay(300ms, {});
-  EXPECT_EQ(FindDetectionTime(monitor, {}, kSession + 2), 1500ms);
+  // The process is paused from 0.2 s, and its heartbeat thread runs 10 ms after its event loop.
+  monitor.RecordSchedulingDelay(5s, 5200ms);
+  monitor.RecordSchedulingDelay(5010ms, 5210ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 5210ms, kSession + 2), 5010ms + 700ms);
+}
+
+TEST(LinkMonitorTest, KeepsSilenceTimeoutAfterOwnPauseHasEnded) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  monitor.RecordSchedulingDelay(2500ms, 2500ms);
+  monitor.RecordReceive(0, 3s);
+  EXPECT_EQ(FindDetectionTime(monitor, 3s, kSession + 2), 3s + 700ms);
 }
 
 // Records heartbeats that announce 40 ms and arrive `gap` apart, up to `end`.
@@ -129,11 +138,18 @@ TEST(LinkMonitorTest, ExtendsTimeoutsForAWhileAfterLostOrLateHeartbeats) {
   RecordPeriodicHeartbeats(recovered_monitor, 0s, 240ms, 240ms);
   RecordPeriodicHeartbeats(recovered_monitor, 280ms, 10s, 40ms);
   EXPECT_EQ(FindSuspicionTime(recovered_monitor, 10s), 10s + 300ms);
+}
 
-  LinkMonitor overloaded_monitor = MakeConnectedMonitor();
-  RecordPeriodicHeartbeats(overloaded_monitor, 0s, 2s, 40ms);
-  overloaded_monitor.RecordSchedulingDelay(100ms, 2s);
-  EXPECT_EQ(FindSuspicionTime(overloaded_monitor, 2s), 2s + 600ms);
+TEST(LinkMonitorTest, CountsOnlyLatenessOfHeartbeatsThatExceedsOwnPause) {
+  const auto find_suspicion_time = [](Duration own_pause) {
+    LinkMonitor monitor = MakeConnectedMonitor();
+    RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+    monitor.RecordSchedulingDelay(own_pause, 2540ms);
+    RecordPeriodicHeartbeats(monitor, 2540ms, 2940ms, 40ms);
+    return FindSuspicionTime(monitor, 2940ms);
+  };
+  EXPECT_EQ(find_suspicion_time(500ms), 2940ms + 300ms);
+  EXPECT_EQ(find_suspicion_time(400ms), 2940ms + 600ms);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ struct LinkHeartbeat {
 //
 // A second thread sends heartbeats. They keep a link alive while its connection is silent although
 // both machines run: TCP waits for a retransmission timer, or the event loop waits for a CPU or a
-// disk. Measurements: journal/false-suspicions.md. Its own lateness lengthens the node's timeouts,
+// disk. Measurements: journal/false-suspicions.md. Its own lateness postpones the node's timeouts,
 // so it has a normal priority. Other hosts cannot see that it waits for a CPU, so a third thread
 // with a real-time priority, where that is permitted, then sends their heartbeats.
 //
@@ -67,7 +67,9 @@ class HeartbeatChannel {
   // Returns how late the thread is now, or was at a wake-up since the previous call if that is
   // more.
   [[nodiscard]] Duration TakeSchedulingDelay(Time now) {
-    return std::max(latest_delay_.exchange({}), now - wake_time_.load());
+    // The thread writes the two in the opposite order, so one of them shows its delay.
+    const Duration current_delay = now - wake_time_.load();
+    return std::max(latest_delay_.exchange({}), current_delay);
   }
 
  private:

@@ -192,9 +192,10 @@ LinkConnector::Demands LinkSet::GetDemands() const {
 
 void LinkSet::HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat) {
   const Time now = ReadClock();
-  node_.GetLinkMonitor().RecordHeartbeat(heartbeat.session, now,
-                                         heartbeat.interval_milliseconds * 1ms,
-                                         heartbeat.is_loop_running != 0);
+  LinkMonitor& monitor = node_.GetLinkMonitor();
+  monitor.RecordSchedulingDelay(heartbeats_.TakeSchedulingDelay(now), now);
+  monitor.RecordHeartbeat(heartbeat.session, now, heartbeat.interval_milliseconds * 1ms,
+                          heartbeat.is_loop_running != 0);
   stalls_.RecordReport(port, heartbeat.stall_report, now);
 }
 
