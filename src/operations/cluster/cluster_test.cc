@@ -15,6 +15,7 @@
 #include "operations/cluster/fault_injection.h"
 #include "operations/deployment/credentials.h"
 #include "operations/etcd/deployment_records.h"
+#include "operations/etcd/election_request.h"
 #include "operations/etcd/etcd_client.h"
 #include "operations/etcd/etcd_connection.h"
 
@@ -226,6 +227,30 @@ TEST_F(ClusterTest, EtcdClientStaysAwayFromPausedLeaderOnceItIsReplaced) {
     ASSERT_NE(etcd_.GetPreferredMember(), leader) << "count=" << count;
   }
   EXPECT_FALSE(ReadEtcdHealth(directory_)[leader].IsHealthy());
+}
+
+// The leader is healthy, so etcd has no reason of its own for an election.
+TEST_F(ClusterTest, ElectionRequestMakesEachEtcdMemberTheLeader) {
+  const Deployment deployment = LoadDeployment(directory_);
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    EtcdConnection connection(deployment.GetEtcdClientAddress(member),
+                              directory_.GetCredentialsDirectory());
+    const auto try_election = [&] {
+      const nlohmann::json response = connection.Post("/v3/maintenance/status", "{}");
+      const auto parse_header = [&](const char* name) {
+        return std::stoull(response.at("header").at(name).get<std::string>());
+      };
+      const EtcdMemberStatus status{.cluster_id = parse_header("cluster_id"),
+                                    .member_id = parse_header("member_id"),
+                                    .leader_id = std::stoull(response.value("leader", "0")),
+                                    .raft_term = parse_header("raft_term"),
+                                    .version = response.at("version")};
+      if (status.leader_id != 0 && !status.IsLeader())
+        RequestEtcdElection(directory_, deployment, {member, status, status.leader_id});
+      return status.IsLeader();
+    };
+    EXPECT_TRUE(WaitUntil(try_election)) << "member=" << member;
+  }
 }
 
 TEST_F(ClusterTest, EtcdReadPassesThroughTheRaftLog) {

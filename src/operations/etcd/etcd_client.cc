@@ -7,7 +7,9 @@
 #include "base/check.h"
 #include "control/commit/log_format.h"
 #include "io/clock.h"
+#include "io/scheduling.h"
 #include "io/unix_socket.h"
+#include "operations/etcd/election_request.h"
 #include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/grpc_connection.h"
@@ -22,7 +24,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
 // A member that has answered no transaction for this long after a request is passed over. Older
 // requests do not count: those that a follower forwarded to a lost leader stay open for seconds.
-constexpr Duration kSlowRequestTime = 100ms;
+constexpr Duration kSlowRequestTime = EtcdLeaderMonitor::kSlowRequestTime;
 constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kLeaderSearchInterval = 1s;
@@ -116,6 +118,8 @@ void EtcdClient::SendRequest(const StoreRequest& request) {
   if (request.reads.empty() || request.condition || !request.puts.empty() ||
       !request.deletions.empty()) {
     transaction.message = EncodeRequest(request, transaction.record_check);
+    transaction.is_conditional = request.condition.has_value();
+    if (transaction.is_conditional) leader_monitor_.RecordWrite(ReadClock());
     StartTransaction(std::move(transaction));
   } else {
     AddRead(std::move(transaction), StoreStatus::kApplied);
@@ -148,6 +152,7 @@ std::vector<StoreResponse> EtcdClient::TakeResponses() {
   for (int index = 0; index < kEtcdMemberCount; ++index) {
     if (ReadClock() >= members_[index].GetDeadline()) CloseConnection(index, "timeout");
   }
+  PollLeaderMonitor();
   for (Transaction& transaction : std::exchange(unsent_transactions_, {})) {
     StartTransaction(std::move(transaction));
   }
@@ -227,6 +232,7 @@ void EtcdClient::HandleResponses(int index) {
   Member& member = members_[index];
   for (const GrpcConnection::Response& response : member.connection->TakeResponses()) {
     auto entry = member.transactions.extract(response.call_id);
+    if (entry.empty() && response.call_id != kStatusCallId) continue;  // It has been repeated.
     if (entry.empty()) member.has_status_call = false;
     try {
       Require<IoError>(response.error.empty(), "{}", response.error);
@@ -256,6 +262,8 @@ void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
   EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
   raft_term_ = std::max(raft_term_, result.raft_term);
   member_ids_[index] = result.member_id;
+  if (transaction.is_conditional)
+    leader_monitor_.RecordWriteResult(result.raft_term, ReadClock() - transaction.start_time);
   try {
     VerifyChecksums(result);
   } catch (const CorruptData& error) {
@@ -390,8 +398,10 @@ void EtcdClient::DistrustMember(int index, std::string_view reason) {
 
 void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
   const EtcdMemberStatus status = DecodeEtcdMemberStatus(message);
+  leader_monitor_.RecordStatus(index, status, ReadClock());
+  raft_term_ = std::max(raft_term_, status.raft_term);
   // A leader that is cut off from the others claims an older term.
-  if (!status.is_leader || status.raft_term < raft_term_) return;
+  if (!status.IsLeader() || status.raft_term < raft_term_) return;
   if (ReadClock() < distrust_end_times_[index]) return;
   preferred_member_ = index;
   unanswered_times_[index] = kNever;
@@ -400,6 +410,7 @@ void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
 
 void EtcdClient::CloseConnection(int index, std::string_view reason) {
   Member member = std::exchange(members_[index], {});
+  leader_monitor_.RecordConnectionFailure(index, member.has_status_call, ReadClock());
   const bool may_have_sent = member.connection && member.connection->IsEstablished();
   if (index == preferred_member_ && unanswered_times_[index] != kNever) RotatePreferredMember();
   for (auto& [call_id, transaction] : member.transactions) {
@@ -427,15 +438,46 @@ void EtcdClient::RotatePreferredMember() {
 void EtcdClient::SearchForLeader() {
   if (ReadClock() < next_search_time_) return;
   next_search_time_ = ReadClock() + kLeaderSearchInterval;
+  ProbeMembers();
+}
+
+void EtcdClient::ProbeMembers() {
   for (int index = 0; index < kEtcdMemberCount; ++index) {
     if (!members_[index].has_status_call) StartCall(index, std::nullopt);
+  }
+}
+
+// Only a Unix socket names the member's process.
+bool EtcdClient::IsMemberRunnable(int index) const {
+  const std::unique_ptr<GrpcConnection>& connection = members_[index].connection;
+  return connection && HasRunnableThread(GetPeerCredentials(connection->GetDescriptor()).pid);
+}
+
+void EtcdClient::PollLeaderMonitor() {
+  const EtcdLeaderMonitor::Actions actions = leader_monitor_.Poll(ReadClock());
+  if (actions.must_probe) ProbeMembers();
+  // Replacing an unfinished future would block.
+  if (actions.election &&
+      (!election_request_.valid() || election_request_.wait_for(0s) == std::future_status::ready)) {
+    election_request_ = std::async(std::launch::async, RequestEtcdElection, state_directory_,
+                                   deployment_, *actions.election);
+  }
+  if (!actions.has_new_leader) return;
+  // A follower does not forward a write again, even if it has become the leader.
+  for (Member& member : members_) {
+    for (auto entry = member.transactions.begin(); entry != member.transactions.end();) {
+      const auto current = entry++;
+      if (!current->second.is_conditional) continue;
+      unsent_transactions_.push_back(std::move(member.transactions.extract(current).mapped()));
+    }
   }
 }
 
 // The timer is only ever moved to an earlier time, so most transactions need no system call here.
 void EtcdClient::UpdateTimer() {
   const Time now = ReadClock();
-  Time time = responses_.empty() && unsent_transactions_.empty() ? kNever : now;
+  Time time =
+      responses_.empty() && unsent_transactions_.empty() ? leader_monitor_.GetNextDeadline() : now;
   for (const Member& member : members_) time = std::min(time, member.GetDeadline());
   if (time >= timer_time_) return;
   timer_time_ = time;

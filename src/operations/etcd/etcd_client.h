@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <future>
 #include <map>
 #include <memory>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "io/state_directory.h"
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/host_fence.h"
+#include "operations/etcd/leader_monitor.h"
 #include "protocol/store_messages.h"
 
 namespace hulmesh {
@@ -20,7 +22,8 @@ class GrpcConnection;
 // Runs transactions through etcd's gRPC interface, on the caller's thread and without blocking. It
 // prefers the leader, and turns to the next member when one is slow or fails, so no request waits
 // behind one that is stuck on a paused member. Connections are created on demand. The process must
-// ignore SIGPIPE. Measurements: journal/small-step-latency.md.
+// ignore SIGPIPE. Measurements: journal/small-step-latency.md. If a conditional write is overdue,
+// a short-lived thread may start an election; see EtcdLeaderMonitor.
 //
 // The values of a response are those of two members; see ReadQuorum. The exception is a write whose
 // condition holds on a member that has agreed with another during the same connection: etcd builds
@@ -32,7 +35,8 @@ class EtcdClient {
 
   // Takes the addresses after a member or its host has moved.
   void SetDeployment(Deployment deployment);
-  // Makes one attempt, which ends in exactly one response. HostFence extends its condition.
+  // Ends in exactly one response. HostFence extends its condition. A conditional write is repeated
+  // on a new leader, so its condition may fail because it has applied.
   void SendRequest(const StoreRequest& request);
   // Readable while TakeResponses has work to do.
   [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return epoll_; }
@@ -53,6 +57,7 @@ class EtcdClient {
     std::optional<ReadQuorum::Revision> revision = ReadQuorum::kLatestRevision;  // As in the query.
     Time start_time{};
     int unreachable_member_count = 0;
+    bool is_conditional = false;
   };
   struct Read {
     std::uint64_t request_id = 0;
@@ -103,6 +108,9 @@ class EtcdClient {
   void ReportFailure(int index, std::string_view reason);
   void RotatePreferredMember();
   void SearchForLeader();
+  void ProbeMembers();
+  [[nodiscard]] bool IsMemberRunnable(int index) const;
+  void PollLeaderMonitor();
   void UpdateTimer();
 
   Deployment deployment_;
@@ -125,10 +133,12 @@ class EtcdClient {
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_id_ = 1;  // Of a call, a connection or a Read.
   int preferred_member_ = 0;
-  std::uint64_t raft_term_ = 0;    // The latest of a transaction.
+  std::uint64_t raft_term_ = 0;    // The latest that a member has reported.
   std::uint64_t leader_term_ = 0;  // In which the preferred member is known to lead, or 0.
   Time next_search_time_{};
   Time next_warning_time_{};
+  EtcdLeaderMonitor leader_monitor_{[this](int index) { return IsMemberRunnable(index); }};
+  std::future<void> election_request_;
 };
 
 }  // namespace hulmesh

@@ -27,10 +27,11 @@ std::string DescribeFailure(httplib::Error error) {
   }
 }
 
-void RequireSuccess(const TcpAddress& address, const httplib::Result& result) {
+void RequireSuccess(const TcpAddress& address, const httplib::Result& result,
+                    int expected_status = 200) {
   Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address.ToString(),
                    DescribeFailure(result.error()));
-  Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
+  Require<IoError>(result->status == expected_status, "etcd at {} returned status {}: {:.200}",
                    address.ToString(), result->status, result->body);
 }
 
@@ -83,6 +84,15 @@ nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& 
 
 nlohmann::json EtcdConnection::Get(const std::string& path) {
   return ParseResponse(address_, client_->Get(path));
+}
+
+void EtcdConnection::PostRaftMessage(std::uint64_t cluster_id, const std::string& version,
+                                     const std::string& message) {
+  const httplib::Headers headers{{"X-Etcd-Cluster-ID", fmt::format("{:x}", cluster_id)},
+                                 {"X-Server-Version", version},
+                                 {"X-Min-Cluster-Version", version}};
+  RequireSuccess(address_, client_->Post("/raft", headers, message, "application/protobuf"),
+                 /*expected_status=*/204);
 }
 
 std::string EtcdConnection::ReadResponseBody(const std::string& path) {

@@ -37,6 +37,9 @@ class EtcdConnection {
   std::string ReadResponseBody(const std::string& path);
   // Returns the header `name` of the response to a GET request.
   std::string ReadResponseHeader(const std::string& path, const std::string& name);
+  // Delivers an encoded Raft message to the peer port of a member with `version`.
+  void PostRaftMessage(std::uint64_t cluster_id, const std::string& version,
+                       const std::string& message);
 
  private:
   void ConfigureClient(const std::filesystem::path& credentials_directory,

@@ -86,7 +86,7 @@ class MemberComparison {
       if (peer == member) continue;
       try {
         const bool is_leader =
-            DecodeEtcdMemberStatus(Connect(peer).CallMethod(kEtcdStatusMethod, "")).is_leader;
+            DecodeEtcdMemberStatus(Connect(peer).CallMethod(kEtcdStatusMethod, "")).IsLeader();
         peers.insert(is_leader ? peers.end() : peers.begin(), peer);
       } catch (const IoError&) {
         // The caller needs both peers only after a mismatch.

@@ -45,13 +45,24 @@ enum ResponseField : std::uint8_t {
   kTxnSucceeded = 2,
   kTxnResponses = 3,
   kRangeEntries = 2,
+  kStatusVersion = 2,
   kStatusLeader = 4,
+  kStatusCommittedIndex = 5,
+  kStatusAppliedIndex = 7,
   kHashValue = 2,
   kHashCompactedRevision = 3,
   kListMembers = 2,
 };
-enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRevision = 3, kHeaderRaftTerm = 4 };
+enum HeaderField : std::uint8_t {
+  kHeaderClusterId = 1,
+  kHeaderMemberId = 2,
+  kHeaderRevision = 3,
+  kHeaderRaftTerm = 4
+};
 enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryVersion = 4, kEntryValue = 5 };
+// From raft.proto.
+enum RaftMessageField : std::uint8_t { kRaftType = 1, kRaftTo = 2, kRaftFrom = 3, kRaftTerm = 4 };
+constexpr int kRaftTimeoutNow = 14;
 
 void WriteKey(pbf_writer& message, pbf_tag_type field, const std::string& key) {
   message.add_bytes(field, std::string(kEtcdKeyPrefix) + key);
@@ -224,8 +235,23 @@ EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
 
 EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message) {
   const std::string_view header = ReadHeader(message);
-  return {.is_leader = ReadInteger(message, kStatusLeader) == ReadInteger(header, kHeaderMemberId),
-          .raft_term = ReadInteger(header, kHeaderRaftTerm)};
+  return {.cluster_id = ReadInteger(header, kHeaderClusterId),
+          .member_id = ReadInteger(header, kHeaderMemberId),
+          .leader_id = ReadInteger(message, kStatusLeader),
+          .raft_term = ReadInteger(header, kHeaderRaftTerm),
+          .committed_index = ReadInteger(message, kStatusCommittedIndex),
+          .applied_index = ReadInteger(message, kStatusAppliedIndex),
+          .version = std::string(ReadString(message, kStatusVersion))};
+}
+
+std::string EncodeRaftTimeoutNow(std::uint64_t sender_id, const EtcdMemberStatus& receiver) {
+  std::string bytes;
+  pbf_writer message(bytes);
+  message.add_enum(kRaftType, kRaftTimeoutNow);
+  message.add_uint64(kRaftTo, receiver.member_id);
+  message.add_uint64(kRaftFrom, sender_id);
+  message.add_uint64(kRaftTerm, receiver.raft_term);
+  return bytes;
 }
 
 }  // namespace hulmesh

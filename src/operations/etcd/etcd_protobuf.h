@@ -42,8 +42,15 @@ struct EtcdHash {
 };
 
 struct EtcdMemberStatus {
-  bool is_leader = false;
+  std::uint64_t cluster_id = 0;
+  std::uint64_t member_id = 0;
+  std::uint64_t leader_id = 0;  // 0 if the member knows none.
   std::uint64_t raft_term = 0;
+  std::uint64_t committed_index = 0;
+  std::uint64_t applied_index = 0;
+  std::string version;
+
+  [[nodiscard]] bool IsLeader() const { return leader_id == member_id; }
 };
 
 // The keys that a RecordCheck reads.
@@ -56,6 +63,9 @@ struct EtcdMemberStatus {
                                          std::uint64_t revision);
 // Requests the hash of all keys and values up to `revision`, or up to the latest if that is 0.
 [[nodiscard]] std::string EncodeEtcdHashRequest(std::uint64_t revision);
+// Returns Raft's MsgTimeoutNow for the member that has reported `receiver`, in that term.
+[[nodiscard]] std::string EncodeRaftTimeoutNow(std::uint64_t sender_id,
+                                               const EtcdMemberStatus& receiver);
 [[nodiscard]] EtcdHash DecodeEtcdHash(std::string_view message);
 [[nodiscard]] int DecodeEtcdMemberCount(std::string_view message);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
