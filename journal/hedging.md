@@ -23,7 +23,23 @@ so that repeated pauses never supply both.
 
 A report costs a flood, and the machines of an overloaded cluster would all send some. Each machine sees every report, so all charge them to the same budget without a further message.
 
+A worker is judged by its own node. Its timeout has the same difficulty, and the same answer: one late call is a pause, and only the second in a row counts as its new speed.
+A call with four times the usual requests has no timeout, or each prefill among decode steps would be computed twice.
+
 ## Gain
+
+Real processes, `scripts/measure 'tail/decode/*/2'`, 64 machines, three runs on a quiet host with 32 cores, before the hedging of workers:
+
+| Fault | Longest step in 0.4.0, ms | With hedging | Slowdown in 0.4.0 | With hedging |
+|---|---|---|---|---|
+| None | 27 | 13-20 | 1.03 | 1.00-1.14 |
+| `pause` | 740 | 22-33 | 1.25 | 1.07-1.09 |
+| `cut_link` | 749 | 13-25 | 1.20 | 0.97-1.01 |
+| `pauses_500` | 505 | 29-34 | 2.02 | 1.04-1.05 |
+| `flapping_link_1000` | 735 | 23-34 | 1.34 | 1.03-1.04 |
+| `frequent_faults` | 737 | 22-24 | 1.38 | 1.01-1.05 |
+
+The figures of 0.4.0 are single runs on another host. On this one, the commit before local repair had 14-21 ms without a fault, and 714-732 ms for `pause`.
 
 Simulator, `hedging_test.cc`: 4x4x4 at 50 Mbit/s, six ranks beside the faulty machine, each step acknowledged before the next. The longest time between two commits, in ms,
 with built-in experts and with workers. A healthy step takes 9 ms, and 13 at most.
@@ -48,6 +64,14 @@ The same job for 10 s, with scheduling delays that stand for saturated CPUs. Con
 **What failed.** The first version probed after half a timeout of silence, and I expected false reports to be its cost. But a rank that waits 66 ms for each small step has
 six silent links all that time, and their probes alone are about the 5% that it added. A link may now be silent for a recent step's time, up to 200 ms. That also keeps the probes out of long steps.
 
+**False reports slowed a long step.** One of three runs of `reference` on 512 processes and 32 cores had a step of 3.5 s instead of 1.15. I had assumed that a false report costs a flood.
+But the routers took it as a new graph, which outdates the prices of every layer, and the root stretches a step without prices. That is the likely cause; the slow run itself was not traced.
+On an overloaded host, the first step had 56 reports, with timeouts from 14 ms, since no outcome had yet shown how long a step is. Three changes followed:
+
+- Batches and prices never see a suspicion. The source routes a token again, without prices, if its route has a suspect.
+- The timeout is at least a recent step's time, up to 200 ms, and the first steps count as long.
+- A machine that has itself been 250 ms late reports nothing for 3 s. At a load average of over 300, the timeout of 200 ms alone had still used the whole budget.
+
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.
@@ -55,3 +79,4 @@ six silent links all that time, and their probes alone are about the 5% that it 
 - A step that is held for its prices, whose waves use that tree.
 - A backup row that was on its way through the suspect to a holder that is not behind it, and a holder's reply that returns through it.
 - Two-call steps.
+- Links under the unicast policies, which only choose another replica.

@@ -133,6 +133,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
   ExpertLoadState load_state = exchange.GetLoadState();
   return {.has_available_worker = exchange.IsWorkerAvailable(),
           .has_busy_worker = exchange.IsWorkerBusy(),
+          .has_unresponsive_worker = exchange.IsWorkerUnresponsive(),
           .durable_position = node_.store->GetDurablePosition(),
           .are_experts_loaded = load_state.is_loaded,
           .load_error = std::move(load_state.error),

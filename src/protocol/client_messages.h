@@ -361,7 +361,7 @@ struct ExpertBatchEnd {
 struct RequestsCancelled {
   static constexpr auto kType = ClientMessageType::kRequestsCancelled;
   RangeSet request_ids;
-  bool needs_reply = false;  // Their step has timed out. Answered with an ExpertCallsEnded.
+  bool needs_reply = false;  // The worker is overdue. Answered with an ExpertCallsEnded.
   HULMESH_FIELDS(request_ids, needs_reply)
 };
 

@@ -139,6 +139,8 @@ struct ClusterStatus {
   MachineSet slow_workers;    // They limit the steps, and take much longer per row than the others.
   MachineSet slow_machines;   // A lack of CPU time limits all of their links.
   MachineSet slow_disks;      // Machines whose disks have recently delayed a step.
+  // They, a link to them or their workers have repeatedly fallen silent in the last minute.
+  MachineSet unresponsive_machines;
   std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
@@ -167,9 +169,9 @@ struct ClusterStatus {
   std::optional<PlacementWait> placement_wait;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
-                 slow_machines, slow_disks, jobs, failed_step_count, token_count,
-                 refused_token_count, step_times, recent_steps, links, expert_counts, layers,
-                 placement_changes, is_loading_placement, required_hosts, cluster_id,
+                 slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
+                 token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
+                 layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
                  etcd_answer_age_seconds, model_hosts, skipped_step_count, sole_holders,
                  placement_wait)
 };

@@ -49,13 +49,14 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine should not be the root; see Leadership::HasResigned.
   bool has_available_worker = false;
-  bool has_busy_worker = false;         // It is not available, but may answer a token.
-  bool has_worker_callback = false;     // As in ExpertsLoaded.
-  std::uint8_t silent_ports = 0;        // Bit p: the link of port p is down because it was silent.
-  std::uint8_t suspected_ports = 0;     // Bit p: that link is still up, but has fallen silent.
-  std::uint8_t held_down_ports = 0;     // Bit p: that link keeps failing; see LinkDamper.
-  std::uint8_t slow_ports = 0;          // Bit p: it is very slow, or keeps becoming so.
-  std::uint8_t unresponsive_ports = 0;  // Bit p: its LinkProbe is overdue. It only steers traffic.
+  bool has_busy_worker = false;          // It is not available, but may answer a token.
+  bool has_unresponsive_worker = false;  // Its reply is overdue. It only steers tokens.
+  bool has_worker_callback = false;      // As in ExpertsLoaded.
+  std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
+  std::uint8_t suspected_ports = 0;      // Bit p: that link is still up, but has fallen silent.
+  std::uint8_t held_down_ports = 0;      // Bit p: that link keeps failing; see LinkDamper.
+  std::uint8_t slow_ports = 0;           // Bit p: it is very slow, or keeps becoming so.
+  std::uint8_t unresponsive_ports = 0;   // Bit p: its LinkProbe is overdue. It only steers traffic.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
@@ -65,9 +66,9 @@ struct LinkState {
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
-                 has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 unresponsive_ports, sessions, capacities, forwarding_capacity, compute_load,
-                 loss_epochs, host, fenced_hosts)
+                 has_unresponsive_worker, has_worker_callback, silent_ports, suspected_ports,
+                 held_down_ports, slow_ports, unresponsive_ports, sessions, capacities,
+                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

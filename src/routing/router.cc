@@ -63,6 +63,7 @@ class TreeRouter final : public Router {
   void BeginEpoch(const NetworkView& view, const TreePosition& position) override {
     position_ = position;
     messages_.clear();
+    context_.graph.reset();
     SetView(view);
     for (auto& [id, step] : steps_) {
       step.controller.reset();
@@ -74,7 +75,12 @@ class TreeRouter final : public Router {
   }
 
   void SetView(const NetworkView& view) override {
-    context_.graph = std::make_shared<LinkGraph>(context_.config.topology, view);
+    // A new graph outdates the prices of all layers, which a brief suspicion must not do.
+    NetworkView priced_view = view;
+    unresponsive_links_ = std::exchange(priced_view.unresponsive_links, {});
+    retry_graph_.reset();
+    if (!context_.graph || context_.graph->GetView() != priced_view)
+      context_.graph = std::make_shared<LinkGraph>(context_.config.topology, priced_view);
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
@@ -233,7 +239,10 @@ class TreeRouter final : public Router {
 
   void RouteToken(const BatchRequest& request, TokenRoute& route) override {
     ValidateRequest(request);
-    PacedBatch(context_, unpriced_costs_, request, Time{}).RouteNextToken(Time{}, route);
+    if (!retry_graph_) retry_graph_ = MakeRetryGraph();
+    context_.graph.swap(retry_graph_);
+    PacedBatch(context_, retry_costs_, request, Time{}).RouteNextToken(Time{}, route);
+    context_.graph.swap(retry_graph_);
   }
 
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
@@ -298,6 +307,13 @@ class TreeRouter final : public Router {
              (batch != nullptr && !request.is_optional && batch->GetUnsentCount() > 0);
     }
   };
+
+  [[nodiscard]] std::shared_ptr<const LinkGraph> MakeRetryGraph() const {
+    if (unresponsive_links_.empty()) return context_.graph;
+    NetworkView view = context_.graph->GetView();
+    view.unresponsive_links = unresponsive_links_;
+    return std::make_shared<LinkGraph>(context_.config.topology, view);
+  }
 
   [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
 
@@ -458,6 +474,9 @@ class TreeRouter final : public Router {
   TreePosition position_;
   StepTraffic traffic_;
   CostCache unpriced_costs_;
+  std::vector<LinkId> unresponsive_links_;
+  std::shared_ptr<const LinkGraph> retry_graph_;  // With those links; computed on first use.
+  CostCache retry_costs_;
   std::vector<Layer> layers_;
   int latest_layer_ = 0;
   std::map<RoutingStepId, Step> steps_;

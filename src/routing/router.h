@@ -116,7 +116,8 @@ class Router {
   [[nodiscard]] virtual std::unique_ptr<BatchRouter> BeginBatch(const RoutingStepId& step,
                                                                 const BatchRequest& request,
                                                                 bool is_two_call, Time now) = 0;
-  // Overwrites `route` with a route for the only token of `request`, for a retry. It is not paced.
+  // Overwrites `route` with a route for the only token of `request`, for a retry. It is not paced,
+  // and only it avoids the view's unresponsive links.
   virtual void RouteToken(const BatchRequest& request, TokenRoute& route) = 0;
   // Sorts `candidates`, which are other members, so that the best holder for this source's backups
   // in `layer` is first. Candidates of similar cost keep their order.

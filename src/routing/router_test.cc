@@ -394,6 +394,28 @@ TEST(RouteTest, TreesAvoidADrainedRelay) {
       7U);
 }
 
+TEST(RouteTest, OnlyARetryAvoidsAnUnresponsiveLink) {
+  const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
+  NetworkView view = MakeHealthyView(config.topology);
+  const std::unique_ptr<Router> router = MakeRouter(config, 0);
+  router->BeginEpoch(view, {});
+  const std::vector<float> weights = router->GetLinkWeights();
+  const std::vector<ExpertId> token{0, kNoExpert, kNoExpert, kNoExpert};
+  const std::vector<MachineId> hosts(token.size(), 2);
+  const auto count_nodes = [&](std::vector<LinkId> unresponsive_links) {
+    view.unresponsive_links = std::move(unresponsive_links);
+    router->SetView(view);
+    EXPECT_EQ(router->GetLinkWeights(), weights);
+    TokenRoute route;
+    router->RouteToken(
+        {.placement = std::make_shared<Placement>(), .expert_ids = token, .pinned_hosts = hosts},
+        route);
+    return route.nodes.size();
+  };
+  EXPECT_EQ(count_nodes({MakeLinkId(1, 0)}), 7U);
+  EXPECT_EQ(count_nodes({}), 3U);
+}
+
 TEST(RouteTest, HolderBehindASlowLinkLosesItsRank) {
   const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
   NetworkView view = MakeHealthyView(config.topology);

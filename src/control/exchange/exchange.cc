@@ -183,6 +183,10 @@ void Exchange::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded&
   PublishWorkerChange();
 }
 
+bool Exchange::IsWorkerUnresponsive() const {
+  return std::ranges::any_of(context_.shards.GetStatuses(), &ShardStatus::is_worker_unresponsive);
+}
+
 ExpertLoadState Exchange::GetLoadState() const {
   return worker_.GetLoadState(snapshot_.hosts->avoided_hosts);
 }

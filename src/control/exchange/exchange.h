@@ -79,6 +79,7 @@ class Exchange {
   [[nodiscard]] bool IsWorkerAvailable() const { return worker_.IsWorkerAvailable(); }
   // True if the worker is not available, but still gets tokens: it computes or loads.
   [[nodiscard]] bool IsWorkerBusy() const { return worker_.IsWorkerBusy(); }
+  [[nodiscard]] bool IsWorkerUnresponsive() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that a shard may still send a token on.
   [[nodiscard]] PlacementVersion GetOldestPlacementVersion() const;

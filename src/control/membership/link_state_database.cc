@@ -107,7 +107,9 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.loss_epochs = state.loss_epochs;
   unresponsive_count_ +=
       std::popcount<unsigned>(state.unresponsive_ports & ~previous.unresponsive_ports);
+  unresponsive_count_ += state.has_unresponsive_worker && !previous.has_unresponsive_worker ? 1 : 0;
   previous.unresponsive_ports = state.unresponsive_ports;
+  previous.has_unresponsive_worker = state.has_unresponsive_worker;
   if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -134,20 +136,25 @@ LinkStates LinkStateDatabase::TakeUpdates(Port port) {
   return updates;
 }
 
-MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) const {
-  MachineSet absent_workers;
+MachineSet LinkStateDatabase::SelectMachines(const MachineSet& machines,
+                                             bool LinkState::*flag) const {
+  MachineSet selected;
   for (const MachineId machine : machines.ToVector()) {
-    if (!states_[machine].has_available_worker) absent_workers.Insert(machine);
+    if (states_[machine].*flag) selected.Insert(machine);
   }
-  return absent_workers;
+  return selected;
+}
+
+MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) const {
+  return machines - SelectMachines(machines, &LinkState::has_available_worker);
 }
 
 MachineSet LinkStateDatabase::FindBusyWorkers(const MachineSet& machines) const {
-  MachineSet busy_workers;
-  for (const MachineId machine : machines.ToVector()) {
-    if (states_[machine].has_busy_worker) busy_workers.Insert(machine);
-  }
-  return busy_workers;
+  return SelectMachines(machines, &LinkState::has_busy_worker);
+}
+
+MachineSet LinkStateDatabase::FindUnresponsiveWorkers(const MachineSet& machines) const {
+  return SelectMachines(machines, &LinkState::has_unresponsive_worker);
 }
 
 std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {

@@ -38,11 +38,12 @@ class LinkStateDatabase {
 
   // Counts the changes of the states, without those that affect only tokens.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
-  // Counts how often any machine has begun to report a link as unresponsive.
+  // Counts how often any machine has begun to report a link or a worker as unresponsive.
   [[nodiscard]] std::uint64_t GetUnresponsiveCount() const { return unresponsive_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
+  [[nodiscard]] MachineSet FindUnresponsiveWorkers(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
   // Returns the losses that either end of a link reports, for both directions and ascending by
@@ -73,6 +74,7 @@ class LinkStateDatabase {
  private:
   template <typename Predicate>
   [[nodiscard]] MachineSet SearchComponent(MachineId start, Predicate is_usable) const;
+  [[nodiscard]] MachineSet SelectMachines(const MachineSet& machines, bool LinkState::*flag) const;
   [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
   [[nodiscard]] bool IsFenced(MachineId machine) const;
   [[nodiscard]] float GetCapacity(LinkId link) const;

@@ -33,6 +33,7 @@ struct ClusterState {
   // Advisory: the members whose link states name no available worker.
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
+  MachineSet unresponsive_workers;
   std::vector<ComputeLoad> compute_loads;  // Advisory; per machine.
   std::vector<LinkLoss> link_losses;
 

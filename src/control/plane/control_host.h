@@ -18,6 +18,7 @@ namespace hulmesh {
 struct LocalFacts {
   bool has_available_worker = false;  // Always true with built-in experts.
   bool has_busy_worker = false;       // As in LinkState.
+  bool has_unresponsive_worker = false;
   // The store has synced what the outcomes up to this position mean for its copies.
   LogPosition durable_position = 0;
   // The worker holds all of PlacementTable::GetRequiredExperts, or there is no worker to wait for.

@@ -234,6 +234,7 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   telemetry_.HandleEpochEnd();
 
   InstallEpoch(record, tree);
+  status_.RecordSuspects(now_);
   flooder_.HandleEpochBegin();
   flooder_.Flood();
   leadership_.HandleEpochBegin();
@@ -248,6 +249,7 @@ void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree)
   state_.view = state_.link_states.MakeView(record);
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
   state_.busy_workers = state_.link_states.FindBusyWorkers(state_.view.members);
+  state_.unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.link_losses = state_.link_states.ListLosses();
   state_.is_member = IsAdmitted(state_, record);
@@ -271,11 +273,13 @@ void ControlPlane::UpdateView() {
   NetworkView view = state_.link_states.MakeView(state_.record);
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
   MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);
+  MachineSet unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(view.members);
   std::vector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   std::vector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && view.unresponsive_links == state_.view.unresponsive_links &&
       absent_workers == state_.absent_workers && busy_workers == state_.busy_workers &&
+      unresponsive_workers == state_.unresponsive_workers &&
       compute_loads == state_.compute_loads && link_losses == state_.link_losses) {
     return;
   }
@@ -284,12 +288,14 @@ void ControlPlane::UpdateView() {
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);
   state_.busy_workers = std::move(busy_workers);
+  state_.unresponsive_workers = std::move(unresponsive_workers);
   state_.compute_loads = std::move(compute_loads);
   state_.link_losses = std::move(link_losses);
   if (!has_same_capacities) {
     transport_.SetView(state_.view);
     flooder_.HandleViewChanged();
   }
+  status_.RecordSuspects(now_);
   host_.HandleViewChanged();
 }
 

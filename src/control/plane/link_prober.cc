@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // The least silence before a probe, and the least timeout of its reply.
 constexpr Duration kMinTimeout = 10ms;
-// A longer lateness is a pause of this machine, and says nothing about its neighbors.
+// A machine that has been this late is paused or starved, and so cannot judge its neighbors.
 constexpr Duration kMaxLateness = 250ms;
 // A report is flooded to all machines, so all of them charge it to one budget. It refills by one
 // report in this time for each machine, which bounds the floods of an overloaded cluster.
@@ -41,7 +41,7 @@ void LinkProber::Poll(bool is_waiting) {
   lateness_.Record(now_ > deadline ? std::min(now_ - deadline, kMaxLateness) : Duration{}, now_);
   ChargeReports();
   RecordOutcomes();
-  if (!is_waiting || !state_.is_member) {
+  if (!is_waiting || !state_.is_member || lateness_.Get() == kMaxLateness) {
     idle_time_ = now_;
     return;
   }
@@ -93,6 +93,10 @@ Duration LinkProber::UpdateSharedDelay() {
   return delay;
 }
 
+Duration LinkProber::GetStepTime() const {
+  return std::min(std::ranges::min(step_intervals_), LinkMonitor::kHeartbeatInterval);
+}
+
 Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
   const ClusterConfig& config = state_.config;
   Duration round_trip =
@@ -106,7 +110,8 @@ Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
                             config.link_bytes_per_second / state_.view.link_capacities[direction]);
     }
   }
-  return kMinTimeout + 2 * round_trip;
+  // A report changes the routes of a whole step, so a delay that is short beside it is awaited.
+  return std::max(kMinTimeout + 2 * round_trip, GetStepTime());
 }
 
 Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
@@ -121,10 +126,8 @@ Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
     return std::max(std::max(link.probe_time, input_time) + timeout, next_report_time_);
   // A silence of less than a step is normal, and a wait that is long anyway needs fewer probes.
   const Time start_time = std::max(input_time, idle_time_);
-  const Duration step_time =
-      std::min(std::ranges::min(step_intervals_), LinkMonitor::kHeartbeatInterval);
   const Duration wait = start_time - std::max(idle_time_, outcome_time_);
-  return start_time + std::max({kMinTimeout, timeout / 2, step_time, wait / 4});
+  return start_time + std::max({kMinTimeout, timeout / 2, GetStepTime(), wait / 4});
 }
 
 std::uint8_t LinkProber::GetUnresponsivePorts() const {

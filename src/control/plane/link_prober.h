@@ -24,6 +24,8 @@ class LinkProber {
   void Poll(bool is_waiting);
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
   [[nodiscard]] std::uint8_t GetUnresponsivePorts() const;
+  // True if the cluster's budget allows a further report of an unresponsive link or worker.
+  [[nodiscard]] bool CanReport() const { return now_ >= next_report_time_; }
 
  private:
   struct Link {
@@ -38,6 +40,7 @@ class LinkProber {
   [[nodiscard]] Duration UpdateSharedDelay();
   void ChargeReports();
   void RecordOutcomes();
+  [[nodiscard]] Duration GetStepTime() const;
   [[nodiscard]] Duration GetTimeout(Port port, Duration shared_delay) const;
   // Returns the time of the link's next probe or report.
   [[nodiscard]] Time GetLinkDeadline(Port port, Duration shared_delay) const;
@@ -51,7 +54,8 @@ class LinkProber {
   Time deadline_ = kNever;
   Time idle_time_{};  // Of the latest Poll without a wait.
   Time outcome_time_{};
-  std::array<Duration, 2> step_intervals_{};  // Between the latest outcomes.
+  // Between the latest outcomes. The first steps of a cluster count as long.
+  std::array<Duration, 2> step_intervals_{Duration::max(), Duration::max()};
   std::uint64_t decided_step_count_ = 0;
   std::uint64_t charged_report_count_ = 0;
   Time next_report_time_ = Time::min();  // That the cluster's budget allows.

@@ -35,9 +35,12 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
   losses_.RecordClosedLinks();
   prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call);
+  const bool may_report_worker =
+      prober_.CanReport() || state_.link_states.GetState(state_.machine).has_unresponsive_worker;
   LinkState local{.has_resigned = has_resigned,
                   .has_available_worker = facts.has_available_worker,
                   .has_busy_worker = facts.has_busy_worker,
+                  .has_unresponsive_worker = facts.has_unresponsive_worker && may_report_worker,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .unresponsive_ports = prober_.GetUnresponsivePorts(),
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),

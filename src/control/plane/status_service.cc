@@ -129,6 +129,7 @@ ClusterStatus StatusService::BuildLocalStatus() const {
 
 ClusterStatus StatusService::BuildRootStatus(Time now) const {
   ClusterStatus status = BuildLocalStatus();
+  status.unresponsive_machines = suspect_history_.FindRepeatedSuspects(now) & status.members;
   // A root resigns when its writes time out, even if etcd answers reads.
   if (!state_.link_states.GetState(state_.machine).has_resigned) {
     status.etcd_answer_age_seconds = etcd_probe_.GetAnswerAgeSeconds(now);

@@ -7,6 +7,7 @@
 #include "control/plane/commit_times.h"
 #include "control/plane/control_host.h"
 #include "control/plane/etcd_probe.h"
+#include "control/plane/suspects.h"
 #include "control/plane/telemetry_collector.h"
 
 namespace hulmesh {
@@ -52,6 +53,7 @@ class StatusService {
         etcd_probe_([&host](const StoreRequest& request) { host.SendStoreRequest(request); }) {}
 
   void AddRequest(ConnectionId connection, const StatusRequest& request, Time now);
+  void RecordSuspects(Time now) { suspect_history_.RecordSuspects(state_, now); }
   void HandleConnectionClosed(ConnectionId connection);
   void HandleQuery(Port port, const StatusQuery& query);
   // Throws CorruptData.
@@ -107,6 +109,7 @@ class StatusService {
   TelemetryCollector& telemetry_;
   ControlHost& host_;
   EtcdProbe etcd_probe_;
+  SuspectHistory suspect_history_;
   std::deque<ClientRequest> requests_;  // Oldest first.
   std::array<Child, kPortCount> children_;
   std::uint64_t sequence_ = 0;  // Of the latest query.

@@ -182,5 +182,26 @@ TEST_F(StatusServiceTest, SeparatesAdjacentSlowMachinesFromASlowLinkAndRoutesAro
   EXPECT_EQ(view.link_capacities[MakeLinkId(5, 0)], 1);
 }
 
+TEST_F(StatusServiceTest, NamesAMachineThatIsRepeatedlyUnresponsiveForAMinute) {
+  const auto pause_worker = [&](Duration duration) {
+    machines[5]->facts.has_unresponsive_worker = true;
+    RunFor(duration);
+    machines[5]->facts.has_unresponsive_worker = false;
+    RunFor(500ms);
+  };
+  const auto query_machines = [&] {
+    RequestStatus(1);
+    EXPECT_TRUE(RunUntil([&] { return !GetReplies().empty(); }));
+    return DecodeReply(std::exchange(GetReplies(), {}).at(0))
+        .status.unresponsive_machines.ToVector();
+  };
+  for (const Duration duration : {300ms, 20ms, 300ms, 20ms}) pause_worker(duration);
+  EXPECT_THAT(query_machines(), testing::IsEmpty());
+  pause_worker(300ms);
+  EXPECT_THAT(query_machines(), testing::ElementsAre(5));
+  RunFor(1min);
+  EXPECT_THAT(query_machines(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -5,11 +5,20 @@
 namespace hulmesh {
 namespace {
 
-// Returns the receivers of the unresponsive links, other than this machine.
-MachineSet FindSuspects(const ClusterState& state) {
-  MachineSet suspects;
+// Shorter suspicions are mostly a lack of CPU time.
+constexpr Duration kMinListedDuration = std::chrono::milliseconds(100);
+constexpr std::size_t kMinListedCount = 3;
+constexpr Duration kListingTime = std::chrono::minutes(1);
+
+MachineSet FindUnresponsiveReceivers(const ClusterState& state) {
+  MachineSet machines;
   for (const LinkId link : state.view.unresponsive_links)
-    suspects.Insert(state.config.topology.GetEndpoint(link).machine);
+    machines.Insert(state.config.topology.GetEndpoint(link).machine);
+  return machines;
+}
+
+MachineSet FindSuspects(const ClusterState& state) {
+  MachineSet suspects = FindUnresponsiveReceivers(state);
   suspects.Erase(state.machine);
   return suspects;
 }
@@ -17,7 +26,8 @@ MachineSet FindSuspects(const ClusterState& state) {
 }  // namespace
 
 LinkSnapshot MakeLinkSnapshot(const ClusterState& state) {
-  LinkSnapshot snapshot{state.link_losses, state.view.unresponsive_links, FindSuspects(state)};
+  LinkSnapshot snapshot{state.link_losses, state.view.unresponsive_links, FindSuspects(state),
+                        state.unresponsive_workers};
   for (const LinkId link : state.view.unresponsive_links)
     snapshot.unresponsive_links.push_back(state.config.topology.GetReverseLink(link));
   std::ranges::sort(snapshot.unresponsive_links);
@@ -31,6 +41,29 @@ MachineSet FindDelayedMachines(const ClusterState& state) {
   const PathTree tree(topology, GetControlLinkCosts(topology, state.record), state.machine);
   for (const MachineId suspect : machines.ToVector())
     machines = machines | tree.GetSubtree(suspect);
+  return machines;
+}
+
+void SuspectHistory::RecordSuspects(const ClusterState& state, Time now) {
+  const MachineSet suspects = FindUnresponsiveReceivers(state) | state.unresponsive_workers;
+  for (const MachineId machine : suspects.ToVector()) start_times_.try_emplace(machine, now);
+  std::erase_if(start_times_, [&](const auto& entry) {
+    const auto& [machine, start_time] = entry;
+    if (suspects.Contains(machine)) return false;
+    if (now - start_time < kMinListedDuration) return true;
+    std::deque<Time>& times = end_times_[machine];
+    times.push_back(now);
+    if (times.size() > kMinListedCount) times.pop_front();
+    return true;
+  });
+}
+
+MachineSet SuspectHistory::FindRepeatedSuspects(Time now) const {
+  MachineSet machines;
+  for (const auto& [machine, times] : end_times_) {
+    if (times.size() == kMinListedCount && now < times.front() + kListingTime)
+      machines.Insert(machine);
+  }
   return machines;
 }
 

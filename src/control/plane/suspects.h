@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <map>
+
 #include "control/plane/cluster_state.h"
 #include "dataplane/api/forwarding_snapshot.h"
 
@@ -9,5 +12,18 @@ namespace hulmesh {
 
 // Returns the suspects, and the machines to which this one's unicast messages pass through one.
 [[nodiscard]] MachineSet FindDelayedMachines(const ClusterState& state);
+
+// Remembers when machines, their links or their workers were unresponsive.
+class SuspectHistory {
+ public:
+  // Call it after each change of the view.
+  void RecordSuspects(const ClusterState& state, Time now);
+  // Returns the machines that have been so repeatedly within the last minute.
+  [[nodiscard]] MachineSet FindRepeatedSuspects(Time now) const;
+
+ private:
+  std::map<MachineId, Time> start_times_;            // Of the current suspects.
+  std::map<MachineId, std::deque<Time>> end_times_;  // Of the latest long suspicions.
+};
 
 }  // namespace hulmesh

@@ -58,9 +58,10 @@ struct HostSnapshot {
 // What the link states say about the tokens in flight.
 struct LinkSnapshot {
   std::vector<LinkLoss> losses;  // Ascending by link, and equal for both directions.
-  // These two only steer tokens, and never refuse one.
+  // These three only steer tokens, and never refuse one.
   std::vector<LinkId> unresponsive_links;  // Ascending, with both directions.
   MachineSet suspects;  // Other machines that have not answered a neighbor in time.
+  MachineSet unresponsive_workers;
 
   // Returns 0 if the link has lost nothing.
   [[nodiscard]] Epoch GetLossEpoch(LinkId link) const;

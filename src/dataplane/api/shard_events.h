@@ -65,7 +65,8 @@ struct ShardStatus {
   std::uint64_t worker_version = 0;  // Of the snapshot.
   // No open request needs an expert that was withdrawn up to this count, and no later one will.
   std::uint64_t drained_withdrawal_count = 0;
-  ConnectionId busy_worker = 0;  // It is in an expert call for which a step has timed out.
+  ConnectionId busy_worker = 0;         // It is in an expert call for which a step has timed out.
+  bool is_worker_unresponsive = false;  // It has open requests, and has been unusually silent.
   bool has_step_in_flight = false;
 
   bool operator==(const ShardStatus&) const = default;

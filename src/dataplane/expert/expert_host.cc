@@ -16,14 +16,15 @@ void ExpertHost::HandleSnapshotChanged(const WorkerSnapshot& previous_worker) {
   const WorkerSnapshot& worker = GetWorker();
   if (worker.connection != 0 &&
       std::exchange(latest_connection_, worker.connection) != worker.connection) {
-    awaited_reply_count_ = 0;
+    awaited_reply_count_ = busy_reply_count_ = 0;
   }
+  if (worker.connection != previous_worker.connection) monitor_ = {};
   if (worker.withdrawal_count != previous_worker.withdrawal_count)
     withdrawal_request_id_ = first_request_id_ + requests_.size();
   if (worker.connection != previous_worker.connection || worker.is_paused) FailOpenRequests();
   DiscardClosedRequests();
   const bool is_available = worker.connection != 0 && !worker.is_paused &&
-                            worker.holds_current_experts && awaited_reply_count_ == 0;
+                            worker.holds_current_experts && busy_reply_count_ == 0;
   std::erase_if(attach_deadlines_, [&](const auto& entry) {
     return is_available || context_.snapshot->IsDecided({entry.first, UINT64_MAX});
   });
@@ -43,6 +44,7 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
     context_.RecordComputedRows(row_count, row_count * Duration(reply.row_nanoseconds));
   AnswerRequest(*request, reply);
   DiscardClosedRequests();
+  monitor_.HandleReply(requests_.size(), context_.now);
 }
 
 void ExpertHost::AnswerRequest(Request& request, const ExpertReply& reply) {
@@ -57,7 +59,10 @@ void ExpertHost::AnswerRequest(Request& request, const ExpertReply& reply) {
 }
 
 void ExpertHost::HandleExpertCallsEnded(ConnectionId connection) {
-  if (connection == latest_connection_ && awaited_reply_count_ > 0) --awaited_reply_count_;
+  if (connection != latest_connection_ || awaited_reply_count_ == 0) return;
+  --awaited_reply_count_;
+  busy_reply_count_ = std::max(busy_reply_count_ - 1, 0);
+  if (monitor_.IsUnresponsive()) monitor_.HandleReply(requests_.size(), context_.now);
 }
 
 void ExpertHost::RunExperts(const ExpertWork& work) {
@@ -110,6 +115,7 @@ void ExpertHost::SendRequest(const ExpertWork& work) {
   context_.environment.SendToClient(
       GetWorker().connection, EncodeExpertRequest(first_request_id_ + requests_.size(), work));
   OpenRequest(work);
+  monitor_.HandleRequest(requests_.size(), context_.now);
   batcher_.AddRequest(work.source, work.relay->GetTag().GetCall(), work.slots, work.row.size(),
                       context_.now);
 }
@@ -256,7 +262,7 @@ void ExpertHost::StopCancelledWork() {
   const RangeSet request_ids = std::exchange(cancelled_ids_, {});
   const bool needs_reply = std::exchange(has_timeout_, false);
   if (GetWorker().connection != 0) {
-    awaited_reply_count_ += needs_reply ? 1 : 0;
+    if (needs_reply) busy_reply_count_ = ++awaited_reply_count_;
     context_.environment.SendToClient(
         GetWorker().connection, EncodeClientMessage(RequestsCancelled{request_ids, needs_reply}));
   }
@@ -273,12 +279,20 @@ void ExpertHost::StopCancelledWork() {
 
 Time ExpertHost::GetNextDeadline() const {
   if (!cancelled_ids_.IsEmpty()) return context_.now;
-  return delayed_terms_.empty() ? batcher_.GetDeadline() : delayed_terms_.front().ready_time;
+  return delayed_terms_.empty() ? std::min(batcher_.GetDeadline(), monitor_.GetNextDeadline())
+                                : delayed_terms_.front().ready_time;
 }
 
 void ExpertHost::Poll() {
   if (!cancelled_ids_.IsEmpty()) StopCancelledWork();
   ReleaseDelayedTerms();
+  if (requests_.empty()) monitor_.HandleCancellation();
+  if (monitor_.Poll(context_.now)) {
+    // A hedge can lead to the cancellation of all requests, and the worker would then stay silent.
+    ++awaited_reply_count_;
+    context_.environment.SendToClient(GetWorker().connection,
+                                      EncodeClientMessage(RequestsCancelled{.needs_reply = true}));
+  }
   if (context_.now >= batcher_.GetDeadline()) {
     context_.environment.SendToClient(GetWorker().connection,
                                       EncodeClientMessage(batcher_.EndBatch()));

@@ -6,6 +6,7 @@
 
 #include "dataplane/expert/expert_batcher.h"
 #include "dataplane/expert/retained_request.h"
+#include "dataplane/expert/worker_monitor.h"
 #include "dataplane/relay/shard_context.h"
 
 namespace hulmesh {
@@ -26,13 +27,14 @@ class ExpertHost {
   // Throws CorruptData.
   void HandleReply(ConnectionId connection, const ExpertReply& reply);
   void HandleExpertCallsEnded(ConnectionId connection);
-  // These two return fields of the ShardStatus.
+  // These three return fields of the ShardStatus.
   [[nodiscard]] std::uint64_t GetDrainedWithdrawalCount() const {
     return drained_withdrawal_count_;
   }
   [[nodiscard]] ConnectionId GetBusyWorker() const {
-    return awaited_reply_count_ > 0 ? latest_connection_ : 0;
+    return busy_reply_count_ > 0 ? latest_connection_ : 0;
   }
+  [[nodiscard]] bool IsWorkerUnresponsive() const { return monitor_.IsUnresponsive(); }
 
   void RunExperts(const ExpertWork& work);
   // Returns which slots of a two-call step `client`, this machine's worker, has the experts for.
@@ -100,6 +102,8 @@ class ExpertHost {
   ShardContext& context_;
   ConnectionId latest_connection_ = 0;  // Of a worker, which the log may have detached since.
   int awaited_reply_count_ = 0;         // Of the type ExpertCallsEnded, from that connection.
+  int busy_reply_count_ = 0;            // The first of those, up to the latest one for a timeout.
+  WorkerMonitor monitor_;
   // The requests below this id may need an expert that the snapshot has withdrawn.
   std::uint64_t withdrawal_request_id_ = 0;
   std::uint64_t drained_withdrawal_count_ = 0;

@@ -106,6 +106,7 @@ bool DataShard::HasUrgentEvents() const {
          expert_host_.GetDrainedWithdrawalCount() != reported_status_.drained_withdrawal_count ||
          context_.snapshot->worker_version != reported_status_.worker_version ||
          expert_host_.GetBusyWorker() != reported_status_.busy_worker ||
+         expert_host_.IsWorkerUnresponsive() != reported_status_.is_worker_unresponsive ||
          (active_sources_.empty() &&
           context_.snapshot->placement->version != reported_status_.oldest_placement_version);
 }
@@ -137,6 +138,7 @@ shard_event::ShardStatus DataShard::MakeStatus() const {
       .worker_version = context_.snapshot->worker_version,
       .drained_withdrawal_count = expert_host_.GetDrainedWithdrawalCount(),
       .busy_worker = expert_host_.GetBusyWorker(),
+      .is_worker_unresponsive = expert_host_.IsWorkerUnresponsive(),
       .has_step_in_flight = HasStepInFlight()};
   for (const auto& [call, source] : active_sources_) {
     const PlacementVersion version = source->GetPlacementVersion().value_or(current_version);

@@ -112,19 +112,25 @@ std::vector<std::uint32_t> OneCallSource::ListLostTokens(Epoch epoch) const {
   });
 }
 
-bool OneCallSource::CrossesUnresponsiveLink(const TokenRoute& route) const {
+bool OneCallSource::IsBlocked(const TokenRoute& route) const {
   const ShardContext& context = GetContext();
-  return HasTreeLink(context.config.topology, context.machine, route,
-                     [&](LinkId link) { return context.snapshot->links->IsUnresponsive(link); });
+  const LinkSnapshot& links = *context.snapshot->links;
+  if (!links.unresponsive_workers.IsEmpty()) {
+    std::vector<MachineId> hosts(context.config.top_k, kNoMachine);
+    FindSlotHosts(context.config.topology, context.machine, route.nodes, hosts.data());
+    if (std::ranges::any_of(
+            hosts, [&](MachineId host) { return links.unresponsive_workers.Contains(host); }))
+      return true;
+  }
+  return !links.unresponsive_links.empty() &&
+         HasTreeLink(context.config.topology, context.machine, route,
+                     [&](LinkId link) { return links.IsUnresponsive(link); });
 }
 
 void OneCallSource::HandleLinksChanged() {
   if (!IsRunning()) return;
   for (const std::uint32_t token_index : ListLostTokens(GetEpoch())) ScheduleResend(token_index);
-  if (GetContext().snapshot->links->unresponsive_links.empty()) return;
-  const auto is_blocked = [&](const Attempt& attempt) {
-    return CrossesUnresponsiveLink(attempt.route);
-  };
+  const auto is_blocked = [&](const Attempt& attempt) { return IsBlocked(attempt.route); };
   for (const std::uint32_t token_index : ListSentTokens(is_blocked)) HedgeToken(token_index);
 }
 
@@ -133,15 +139,16 @@ void OneCallSource::HedgeToken(std::uint32_t token_index) {
   if (!IsRunning() || debt >= kMaxHedgeBurst * kTokensPerHedge) return;
   TokenRoute route;
   RouteToken(MakeRetryRequest(token_index), route);
-  if (route.refused_slots != 0 || CrossesUnresponsiveLink(route)) return;
+  if (route.refused_slots != 0 || IsBlocked(route)) return;
   debt += kTokensPerHedge;
   SendAttempt(token_index, route);
 }
 
 void OneCallSource::RouteToken(BatchRequest request, TokenRoute& route) const {
   const ShardContext& context = GetContext();
-  request.avoided_hosts =
-      context.snapshot->hosts->avoided_hosts | context.snapshot->links->suspects;
+  request.avoided_hosts = context.snapshot->hosts->avoided_hosts |
+                          context.snapshot->links->suspects |
+                          context.snapshot->links->unresponsive_workers;
   context.router.RouteToken(request, route);
 }
 
@@ -166,7 +173,8 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
   const std::size_t top_k = context.config.top_k;
   const ForwardingSnapshot& snapshot = *context.snapshot;
   const MachineSet usable_hosts = snapshot.members - snapshot.hosts->avoided_hosts -
-                                  snapshot.links->suspects - snapshot.drained_machines;
+                                  snapshot.links->suspects - snapshot.links->unresponsive_workers -
+                                  snapshot.drained_machines;
   for (std::size_t index = 0; index < request.expert_ids.size(); ++index) {
     const MachineId host = slot_hosts_[token_indexes[index / top_k] * top_k + index % top_k];
     if (!usable_hosts.Contains(host)) continue;
@@ -197,17 +205,19 @@ void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& rou
                   route.backup_paths);
     return;
   }
-  // The round's choice of hosts outlasts a suspicion, so it ignores the suspects.
+  // The round's prices and hosts outlast a suspicion, so its router ignores the suspects.
+  if (tokens_[token_index].stage == Stage::kIdle && (IsBlocked(route) || ReachesSuspect(route)))
+    return ScheduleResend(token_index);
+  SendAttempt(token_index, route);
+}
+
+bool OneCallSource::ReachesSuspect(const TokenRoute& route) const {
   const ShardContext& context = GetContext();
   const MachineSet& suspects = context.snapshot->links->suspects;
   const Topology& topology = context.config.topology;
-  if (tokens_[token_index].stage == Stage::kIdle && !suspects.IsEmpty() &&
-      HasTreeLink(topology, context.machine, route, [&](LinkId link) {
-        return suspects.Contains(topology.GetEndpoint(link).machine);
-      })) {
-    return ScheduleResend(token_index);
-  }
-  SendAttempt(token_index, route);
+  return !suspects.IsEmpty() && HasTreeLink(topology, context.machine, route, [&](LinkId link) {
+    return suspects.Contains(topology.GetEndpoint(link).machine);
+  });
 }
 
 void OneCallSource::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
@@ -217,6 +227,17 @@ void OneCallSource::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
                   &slot_hosts_[std::size_t{token_index} * context.config.top_k]);
   }
   context.hedge_debt -= std::min(context.hedge_debt, 1U);
+  const LinkSnapshot& links = *context.snapshot->links;
+  if (!links.unresponsive_links.empty()) {
+    // A holder that the shortest path does not reach in time gets another one beside it.
+    const Topology& topology = context.config.topology;
+    bool is_path_blocked = false;
+    VisitBackupLinks(topology, context.machine, route, [&](LinkId link) {
+      is_path_blocked |=
+          links.IsUnresponsive(link) || links.suspects.Contains(topology.GetEndpoint(link).machine);
+    });
+    if (is_path_blocked) route.backup_paths = {};
+  }
   const std::uint32_t handle =
       attempts_.Insert({GetEpoch(), {token_index, 0, route.nodes, std::move(route.backup_paths)}});
   tokens_[token_index].handle = handle;

@@ -9,8 +9,8 @@ namespace hulmesh {
 
 // The source of a step whose experts answer by themselves. A token may have several attempts in
 // flight, and the first complete one finishes it. The source waits only for the latest one, and
-// replaces it if it may be lost, if it crosses an unresponsive link, or if a host is unavailable.
-// The invariants are in ../README.md.
+// replaces it if it may be lost, if it crosses an unresponsive link or worker, or if a host is
+// unavailable. The invariants are in ../README.md.
 class OneCallSource final : public Source {
  public:
   OneCallSource(ShardContext& context, shard_command::OpenSource command)
@@ -58,11 +58,13 @@ class OneCallSource final : public Source {
   void CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
                      std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
   void SendAttempt(std::uint32_t token_index, TokenRoute& route);
-  // Sends the token again if the budget allows it, and if a route avoids the unresponsive links.
+  // Sends the token again if the budget allows it, and if a route is not blocked.
   void HedgeToken(std::uint32_t token_index);
   // Routes one token on the current placement, around the suspects where it can.
   void RouteToken(BatchRequest request, TokenRoute& route) const;
-  [[nodiscard]] bool CrossesUnresponsiveLink(const TokenRoute& route) const;
+  // True if the route has an unresponsive link or worker.
+  [[nodiscard]] bool IsBlocked(const TokenRoute& route) const;
+  [[nodiscard]] bool ReachesSuspect(const TokenRoute& route) const;
   // Returns the tokens whose latest attempt is in flight and satisfies `is_match`.
   template <typename Predicate>
   [[nodiscard]] std::vector<std::uint32_t> ListSentTokens(Predicate is_match) const;

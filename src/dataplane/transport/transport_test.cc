@@ -142,7 +142,7 @@ TEST(TransportTest, DropsMessagesOfStaleEpochAndRecordsOfDecidedStep) {
   EXPECT_THAT(network.machines[1].messages, IsEmpty());
 }
 
-TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
+TEST(TransportTest, KeepsOnlyLinkMessagesAndStepRecordsInOrderAcrossAnEpoch) {
   TestNetwork network({3, 1, 1});
   Transport& sender = *network.machines[0].transport;
   const Bytes large_message(40000, 1);
@@ -152,8 +152,13 @@ TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
   sender.SendToNeighbor(0, Bytes{3}, /*outlives_epoch=*/true);
   ++network.epoch.epoch;
   for (auto& machine : network.machines) machine.transport->BeginEpoch(network.epoch, true);
+  int record_count = 0;
+  network.machines[1].handle_step_record = [&](StepStream&, Port, const ReceivedRecord&) {
+    ++record_count;
+  };
   network.DeliverFrames();
   EXPECT_THAT(network.machines[1].messages, ElementsAre(large_message, Bytes{3}));
+  EXPECT_EQ(record_count, 1);
   EXPECT_EQ(sender.GetQueuedBytes(0), 0);
 }
 

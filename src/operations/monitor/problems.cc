@@ -164,6 +164,12 @@ constexpr std::array kRules = std::to_array<Rule>({
      [](const json& document) {
        return DescribeList(document, "slow_disks", "the disks of machines {} sync slowly");
      }},
+    {"unresponsive_machines", false,
+     [](const json& document) {
+       return DescribeList(
+           document, "unresponsive_machines",
+           "machines {}, their links or their workers keep pausing, so tokens go around them");
+     }},
     {"down_links", false,
      [](const json& document) { return DescribeLinks(document, "down_links", "down"); }},
     {"degraded_links", false,

@@ -40,6 +40,8 @@ constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
      "Workers that limit the steps and are slower than the others."},
     {"slow_machines", "slow_machines", "Machines that send slowly on all links."},
     {"slow_disks", "slow_disks", "Machines whose disks have recently delayed a step."},
+    {"unresponsive_machines", "unresponsive_machines",
+     "Machines that tokens repeatedly go around."},
     {"degraded_links", "degraded_links", "Directed links below their nominal rate."},
     {"down_links", "down_links", "Directed links between members that are down."},
     {"jobs", "jobs", "Jobs that the cluster records."},

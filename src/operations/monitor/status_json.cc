@@ -198,6 +198,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"slow_workers", status.slow_workers.ToVector()},
       {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
+      {"unresponsive_machines", status.unresponsive_machines.ToVector()},
       {"hosts", DescribeHosts(snapshot, members)},
       {"jobs", DescribeJobs(status.jobs)},
       {"placement_version", status.placement_version},

@@ -141,6 +141,20 @@ TEST_P(HedgingTest, SuspicionOfASoleReplicaRefusesNoToken) {
   EXPECT_LT(scheduler_.GetTime() - commit_time_, kMaxHedgedStep);
 }
 
+class WorkerHedgingTest : public HedgingTest {};
+
+TEST_F(WorkerHedgingTest, StepsAvoidAWorkerThatKeepsPausing) {
+  StartRun(MakeSetup(ExpertMode::kClient));
+  SimulatedClient& worker = *run_->launcher.FindProcess(1)->client;
+  for (int count = 0; count < 3; ++count) {
+    worker.SetPaused(true);
+    RunFor(300ms);
+    worker.SetPaused(false);
+    RunFor(300ms);
+  }
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
 INSTANTIATE_TEST_SUITE_P(ExpertModes, HedgingTest,
                          testing::Values(ExpertMode::kBuiltin, ExpertMode::kClient));
 
