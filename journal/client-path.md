@@ -53,8 +53,19 @@ Python, one client of 8 ranks, 1,024 BF16 tokens a rank, identity experts, four 
 | `exchange`, before; after | 2.52; 2.14 | 0.71; 0.37 | 0.67; 0.71 | 2.5; 2.9 |
 | `dispatch` and `combine`, before; after | 2.23; 1.87 | 0.58; 0.26 | 0.60; 0.58 | 3.1; 3.1 |
 
+## Batches
+
+Each shard ends its own batches, and announces only its own remaining rows. The worker therefore started when the first shard had finished, and read most weights twice.
+It now also expects as many slots as in the smaller of its last two steps. Experts that sleep 4 ms each, 2x2x2, 32 tokens a rank, 15 steps, one run at a load average of 270:
+
+| | Calls of an expert a step | Step, ms |
+|---|---|---|
+| One shard | 1.00 | 162-168 |
+| Four shards | 1.81 | 297 |
+| Four shards, with the estimate | 1.12 | 216 |
+
 ## What remains
 
 - A request's row is copied three times: into its message, into the ring, and into the batch that is grouped by expert.
-- Each shard ends its own batches and estimates only its own remaining rows. The effect on experts with a high fixed cost was not measured.
+- Experts with a high fixed cost are still slower with several shards than with one. Counts that the sources announce for all shards together would be exact.
 - The simulator passes a plane's client messages through its node. Only tests with real processes cover the direct writes.

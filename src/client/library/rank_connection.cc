@@ -114,6 +114,8 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       return HandleExpertRequest(message.body, encoded);
     case ClientMessageType::kExpertBatchEnd:
       events.batch_end = Decode<ExpertBatchEnd>(message.body);
+      events.batch_end->remaining_slot_count =
+          std::max(events.batch_end->remaining_slot_count, step_size_.GetRemainingSlotCount());
       return;
     case ClientMessageType::kRequestsCancelled: {
       const auto cancellation = Decode<RequestsCancelled>(message.body);
@@ -162,6 +164,8 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
   if (!request.is_two_call) {
     Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                          "unexpected request for experts");
+    if (group_.data_thread_count > 1)
+      step_size_.AddRequest(request.source, request.call, request.slots.size());
     return expert_requests_.Add(request);
   }
   const auto found = dispatches_.find(request.call.index);

@@ -10,6 +10,7 @@
 #include "client/library/expert_requests.h"
 #include "client/library/message_stream.h"
 #include "client/library/reply_batch.h"
+#include "client/library/step_size_estimator.h"
 
 namespace hulmesh::internal {
 
@@ -134,6 +135,7 @@ class RankConnection {
   std::map<CallIndex, Dispatch> dispatches_;
   std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
   ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
+  StepSizeEstimator step_size_;     // Has no requests if the node has one shard.
 };
 
 [[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);
