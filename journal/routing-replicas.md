@@ -35,6 +35,9 @@ The old estimate gave 0.95-1.0 for `balanced`.
 The price-weighted mean of the loads, which the root already computed for its pace, is a much tighter bound. A step whose bound is above 1.17 is neither
 held nor stretched. This is the whole gain on the rebalanced placement.
 
+The bound is a moving average over a layer's steps. Without that, one step of `simulate --rebalance-slots 512 --tokens 96` estimated 1.154 among values of
+1.23-1.27. The next step was held, and took 0.26 s where the others took 0.18 s.
+
 **A layer without prices follows the last step of any layer.** `balanced` has 58 layers, so each step of a short run is a layer's first, and its sources
 would wait for the root's decision. The cost: a skewed layer's first step is not held if it follows a step that is not skewed. It is still stretched.
 
@@ -62,6 +65,16 @@ The time is the mean of the larger of sending time and link time. These seeds al
 | `--compress --hop-ms 25` | 30; 30 | 1.222; 1.177 |
 | `--hop-ms 6` | 36; 36 | 1.032; 0.971 |
 | `--compress --hop-ms 6 --fault random` | 21; 20 | 0.724; 0.702 |
+
+That table and the times from `simulate` predate the moving average. The final code ran 4 steps of each of the unused seeds 9200-9223:
+
+| Flags | Above 1.2 of 96, before; after | Time, s |
+|---|---|---|
+| `--hop-ms 6` | 15; 16 | 1.178; 1.111 |
+| `--compress --hop-ms 25` | 10; 9 | 1.223; 1.243 |
+| `--compress --hop-ms 6 --fault random` | 7; 7 | 0.762; 0.749 |
+
+Both differences are in seed 9201. Without compression its last step went from 1.200 to 1.202, and its steps send for 0.57 s where they sent for 1.19 s.
 
 ## Failed attempts
 

@@ -19,7 +19,7 @@ struct LayerLevels {
   std::shared_ptr<const Placement> placement;
   double load_ratio = 0;       // A decaying maximum of its steps' estimated load ratios.
   Duration round_trip_time{};  // Of the last answered wave.
-  bool is_skewed = true;       // As in Wave.
+  double bound_ratio = 0;      // A moving average of its steps' lower bounds on the ratio.
 };
 
 // The two objectives of a step. With the busier phase alone, both phases would fill the same links,

@@ -51,6 +51,8 @@ constexpr double kMinTimelyRoundTripCount = 5;
 constexpr double kMaxUncorrectedLoadRatio = 0.88;
 // Up to this ratio of the mean link, stored prices lose little, and kMaxUnheldLoadRatio applies.
 constexpr double kMaxUncorrectedMeanRatio = 0.3;
+// The weight of one step in its layer's bound, whose estimates have outliers of 9%.
+constexpr double kBoundRatioWeight = 1.0 / 3;
 // A layer's ratio falls by at most this much a step, from at most this value.
 constexpr double kLoadRatioDecay = 0.01;
 constexpr double kMaxRetainedLoadRatio = 1.2;
@@ -184,9 +186,9 @@ void StepController::ClassifyDemand() {
   has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
                     !demand_.IsSimilarTo(levels_.demand);
   // Until the solver has its bound, the latest comparable step decides.
-  is_skewed_ = mean_load_ratio_ <= kMaxSkewedBoundRatio &&
-               (levels_.phase.empty() ? context_.is_latest_step_skewed || request_.is_held
-                                      : has_new_demand_ || levels_.is_skewed);
+  bound_ratio_ = std::max(mean_load_ratio_, has_new_demand_ ? 0 : levels_.bound_ratio);
+  is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio &&
+               (!levels_.phase.empty() || context_.is_latest_step_skewed || request_.is_held);
   if (request_.is_optional) return;
   is_paced_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) >=
               kMinGuidedSeconds;
@@ -352,8 +354,11 @@ void StepController::UpdateEstimates() {
   const std::optional<double> phase_bytes = EstimateTargetBytes(false);
   // The loads of a solver that is still running, or of the first reports alone, exceed the bound.
   if (phase_bytes && !IsSolving() &&
-      (solver_token_limit_ > 0 || reported_count_ >= token_count_ / 2))
-    is_skewed_ = *phase_bytes <= kMaxSkewedBoundRatio * switch_bytes_;
+      (solver_token_limit_ > 0 || reported_count_ >= token_count_ / 2)) {
+    bound_ratio_ = std::lerp(levels_.bound_ratio, *phase_bytes / switch_bytes_,
+                             has_new_demand_ ? 1.0 : kBoundRatioWeight);
+    is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio;
+  }
   double bytes = demand_.GetPeakBytes(request_.is_two_call);
   if (phase_bytes) {
     bytes = request_.is_two_call
@@ -448,7 +453,7 @@ void StepController::StoreLevels(Wave& wave) {
              context_.placement,
              load_ratio,
              round_trip_time_,
-             is_skewed_};
+             bound_ratio_};
   wave.layer_surcharges =
       EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
 }

@@ -64,7 +64,7 @@ class StepController {
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
-  // Updates `expected_seconds_` and `is_skewed_`.
+  // Updates `expected_seconds_`, `bound_ratio_` and `is_skewed_`.
   void UpdateEstimates();
   [[nodiscard]] LinkObjective::Progress GetProgress() const;
   [[nodiscard]] double GetPacedSeconds() const;
@@ -97,6 +97,7 @@ class StepController {
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
   double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
+  double bound_ratio_ = 0;  // As in LayerLevels, with this step once its loads are known.
   bool has_report_ = false;
   Time sample_time_{};           // Of the latest sample.
   bool has_new_sources_ = true;  // Since the last answered wave, so more may be about to start.
