@@ -46,6 +46,16 @@ The client's time includes the verification of all tokens, which no change touch
 The first two columns are the gain of the direct writes, and the client's is that of the late terms. The event loops save no CPU time.
 A smaller window saves none in total either, and would make real experts [read their weights more often](expert-batching.md).
 
+The same case on 32 quiet EPYC cores, with the chosen options and one window for all shards. The first row is from an earlier series:
+
+| | Step p50, s | p99, s | Peak memory, GB |
+|---|---|---|---|
+| Before, four shards | 0.88-0.89 | | 5.3 |
+| One shard | 0.95-1.17 | 1.00-1.18 | 1.7 |
+| Four shards | 0.66-0.69 | 0.80-0.95 | 2.2 |
+| Four shards, half of the window | 0.61-0.65 | 0.74-0.76 | 1.6 |
+| Four shards, a quarter of the window | 0.58-0.63 | 0.72-0.75 | 1.3 |
+
 Python, one client of 8 ranks, 1,024 BF16 tokens a rank, identity experts, four data threads, each shard with a whole window. CPU seconds a step, one run each:
 
 | | Nodes | Of that, the nodes' threads | Client | Client's peak memory, GB |
@@ -66,6 +76,7 @@ It now also expects as many slots as in the smaller of its last two steps. Exper
 
 ## What remains
 
+- The step still takes 1.7 times as long as with built-in experts. No profile was taken on quiet cores.
 - A request's row is copied three times: into its message, into the ring, and into the batch that is grouped by expert.
 - Experts with a high fixed cost are still slower with several shards than with one. Counts that the sources announce for all shards together would be exact.
 - The simulator passes a plane's client messages through its node. Only tests with real processes cover the direct writes.
