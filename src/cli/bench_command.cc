@@ -71,6 +71,7 @@ class BenchCommand {
       return RunOnCluster(state_directory, scenario, *MakeExpertHost(scenario.config), kUndefined);
     }
     Scenario scenario = flags_.MakeScenario();
+    flags_.GetClusterFlags().FitDataThreadsToCpus(scenario.config);
     if (!python_.function.empty() && !flags_.WasGiven("--expert-mode")) {
       scenario.config.expert_mode = ExpertMode::kClient;
     }

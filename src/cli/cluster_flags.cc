@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "topology/placement_file.h"
 #include "topology/redundancy_rule.h"
 #include "topology/topology_builders.h"
@@ -109,7 +110,11 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           "builtin (a synthetic expert in each node) or client",
           ParseInto(&Config::expert_mode, ParseExpertMode));
   AddFlag(command, "--data-threads", defaults.data_thread_count,
-          "Threads of a node that handle tokens", AssignTo(&Config::data_thread_count));
+          "Threads of a node for large batches; by default up to 4, if one host has the CPUs and "
+          "the links "
+          "carry at least 1Gbit",
+          AssignTo(&Config::data_thread_count))
+      ->default_str("");
   AddFlag(command, "--allow-faults", defaults.allow_faults, "Permit fault injection",
           AssignTo(&Config::allow_faults));
   AddFlag(command, "--window", defaults.GetWindow(),
@@ -205,6 +210,19 @@ void ClusterFlags::SetDefaultPlacement(ClusterConfig& config) const {
 void ClusterFlags::FitPlacementToDomains(ClusterConfig& config) const {
   if (!WasGiven("--placement")) config.placement = SpreadPlacementOverDomains(config);
   RequireRedundantPlacement(config);
+}
+
+// Measurements: journal/data-threads.md. Hosts may differ in their CPUs, but must agree on this.
+void ClusterFlags::FitDataThreadsToCpus(ClusterConfig& config) const {
+  constexpr double kMinLinkBytesPerSecond = 1e9 / 8;  // One thread fills six slower links.
+  constexpr int kMaxDefaultCount = 4;
+  const double rate = config.link_bytes_per_second;
+  if (WasGiven("--data-threads") || !config.host_indexes.empty() ||
+      (rate > 0 && rate < kMinLinkBytesPerSecond)) {
+    return;
+  }
+  config.data_thread_count =
+      std::clamp(GetAvailableCpuCount() / config.GetMachineCount(), 1, kMaxDefaultCount);
 }
 
 void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {

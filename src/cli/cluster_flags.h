@@ -31,6 +31,8 @@ class ClusterFlags {
   // Spreads a default placement over the failure domains of `config`. Throws InvalidArgument if the
   // placement then violates --min-replicas.
   void FitPlacementToDomains(ClusterConfig& config) const;
+  // Gives a new cluster with known hosts the default of --data-threads, unless that was given.
+  void FitDataThreadsToCpus(ClusterConfig& config) const;
   // Throws InvalidArgument, naming the flag, if a given flag contradicts a fixed setting.
   void RequireAgreement(const ClusterConfig& existing) const;
 

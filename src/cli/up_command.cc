@@ -38,6 +38,7 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const UpArgum
     ClusterConfig config = flags.MakeConfig();
     AssignFailureDomains(hosts, config);
     flags.FitPlacementToDomains(config);
+    flags.FitDataThreadsToCpus(config);
     TuneStaticWeights(config);
     return config;
   }

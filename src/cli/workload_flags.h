@@ -38,6 +38,7 @@ class WorkloadFlags {
   // Prints the summary and the errors, and writes the JSON report if --json was given. Returns the
   // exit code.
   [[nodiscard]] int PublishReport(const RunReport& report) const;
+  [[nodiscard]] const ClusterFlags& GetClusterFlags() const { return cluster_flags_; }
 
  private:
   [[nodiscard]] ClusterConfig MakeNamedConfig(const std::optional<TorusShape>& shape) const;

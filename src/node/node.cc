@@ -303,11 +303,17 @@ void Node::Poll(Time now) {
   poll_time_ = std::max(now, std::min(control_deadline_, parts.shards.GetNextDeadline()));
 }
 
-StepProgress Node::GetStepProgress() const { return parts_->shards.GetProgress(); }
+StepProgress Node::GetStepProgress() const { return parts_->shards.GetInlineShard().GetProgress(); }
 
 bool Node::HasStepInFlight() const {
-  return parts_->exchange.HasActiveSource() || parts_->shards.HasStepInFlight();
+  return parts_->exchange.HasActiveSource() || parts_->shards.GetInlineShard().HasStepInFlight();
 }
+
+std::size_t Node::GetInlineTokenCount() const {
+  return parts_->shards.GetInlineShard().GetOpenTokenCount();
+}
+
+bool Node::HasBusyPlanes() const { return parts_->shards.GetPlaneTokenCount() > 0; }
 
 std::uint64_t Node::GetSentStepBytes() const {
   std::uint64_t byte_count = 0;
@@ -336,7 +342,7 @@ NodeStatus Node::GetStatus() const {
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
           .decided_step_count = GetDecidedStepCount(),
-          .open_token_count = parts_->shards.GetOpenTokenCount(),
+          .open_token_count = GetInlineTokenCount() + parts_->shards.GetPlaneTokenCount(),
           .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt};
 }
 

@@ -67,10 +67,15 @@ class NodeEnvironment {
                             Time /*now*/) {}
 };
 
+inline constexpr std::size_t kMaxInlineBatchBytes = 256 << 10;
+
 struct NodeOptions {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
   LogLimits log_limits;
+  // A batch with at most this many bytes of results stays on the node's thread, since the planes
+  // would take longer to wake up than they save. Measurements: journal/data-threads.md.
+  std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;
 };
 
 struct NodeStatus {
@@ -153,6 +158,10 @@ class Node final : public LinkEndpoint {
   [[nodiscard]] StepProgress GetStepProgress() const;
   // True if this machine has tokens in flight, as a source or as a relay.
   [[nodiscard]] bool HasStepInFlight() const;
+  // The part of NodeStatus::open_token_count that is never out of date.
+  [[nodiscard]] std::size_t GetInlineTokenCount() const;
+  // True if the planes have lately reported tokens in flight.
+  [[nodiscard]] bool HasBusyPlanes() const;
   // Returns the bytes of all dispatch and combine records that FillFrame has returned.
   [[nodiscard]] std::uint64_t GetSentStepBytes() const;
   // Part of the status, but cheap enough to call after each Poll.

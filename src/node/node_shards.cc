@@ -3,24 +3,24 @@
 namespace hulmesh {
 
 NodeShards::NodeShards(const ShardContext& inline_context, BytesRetainer retain_bytes)
-    : retain_bytes_(std::move(retain_bytes)) {
-  if (inline_context.config.data_thread_count == 1) inline_.emplace(inline_context);
-  planes_.resize(inline_context.config.GetPlaneCount());
-}
+    : retain_bytes_(std::move(retain_bytes)),
+      inline_shard_(inline_context),
+      inline_channel_(inline_shard_, inline_context.now),
+      planes_(inline_context.config.GetPlaneCount()) {}
 
 std::vector<ShardChannel*> NodeShards::ListChannels() {
   std::vector<ShardChannel*> channels;
-  if (inline_) channels.push_back(&inline_->channel);
+  channels.reserve(planes_.size() + 1);
   for (PlaneChannel& plane : planes_) channels.push_back(&plane);
+  channels.push_back(&inline_channel_);
   return channels;
 }
 
 void NodeShards::HandleExpertReply(ConnectionId connection, ByteView body) {
   const auto reply = Decode<ExpertReply>(body);
-  if (inline_) return inline_->shard.HandleExpertReply(connection, reply);
   const std::uint64_t index = (reply.request_id & ~ShardContext::kTwoCallRequestFlag) >>
                               ShardContext::kLocalRequestIdBitCount;
-  if (index >= planes_.size()) return;  // A shard also ignores a request id that it does not know.
+  if (index >= planes_.size()) return inline_shard_.HandleExpertReply(connection, reply);
   std::shared_ptr<const void> owner = retain_bytes_(connection);
   if (owner == nullptr) {
     const auto copy = std::make_shared<Bytes>(body.begin(), body.end());
@@ -32,31 +32,17 @@ void NodeShards::HandleExpertReply(ConnectionId connection, ByteView body) {
 }
 
 void NodeShards::HandleExpertCallsEnded(ConnectionId connection) {
-  if (inline_) inline_->shard.HandleExpertCallsEnded(connection);
+  inline_shard_.HandleExpertCallsEnded(connection);
   BroadcastInput(plane_input::ExpertCallsEnded{connection});
 }
 
-void NodeShards::Poll() {
-  if (inline_) inline_->channel.Poll();
-}
-
-Time NodeShards::GetNextDeadline() const {
-  return inline_ ? inline_->channel.GetNextDeadline() : kNever;
-}
-
-StepProgress NodeShards::GetProgress() const {
-  return inline_ ? inline_->shard.GetProgress() : StepProgress{};
-}
-
-bool NodeShards::HasStepInFlight() const { return inline_ && inline_->shard.HasStepInFlight(); }
-
 bool NodeShards::HasUrgentEvents() const {
-  return inline_ ? inline_->channel.HasUrgentEvents()
-                 : std::ranges::any_of(planes_, &PlaneChannel::HasUrgentEvents);
+  return inline_channel_.HasUrgentEvents() ||
+         std::ranges::any_of(planes_, &PlaneChannel::HasUrgentEvents);
 }
 
-std::size_t NodeShards::GetOpenTokenCount() const {
-  std::size_t count = inline_ ? inline_->shard.GetOpenTokenCount() : 0;
+std::size_t NodeShards::GetPlaneTokenCount() const {
+  std::size_t count = 0;
   for (const PlaneChannel& plane : planes_) count += plane.counters.open_token_count;
   return count;
 }

@@ -1,19 +1,19 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "dataplane/shard/local_shard_channel.h"
 #include "node/plane_messages.h"
 
 namespace hulmesh {
 
-// A Node's end of its shards: a single one that runs inline, or else the queues of its ShardPlanes.
+// A Node's end of its shards: the queues of its ShardPlanes, if any, and a last shard that runs
+// inline.
 class NodeShards {
  public:
   using BytesRetainer = std::function<std::shared_ptr<const void>(ConnectionId)>;
 
-  // A single shard runs in `inline_context`. `retain_bytes` is NodeEnvironment::RetainClientBytes.
+  // `retain_bytes` is NodeEnvironment::RetainClientBytes.
   NodeShards(const ShardContext& inline_context, BytesRetainer retain_bytes);
 
   [[nodiscard]] std::vector<ShardChannel*> ListChannels();
@@ -21,17 +21,16 @@ class NodeShards {
   void HandleExpertReply(ConnectionId connection, ByteView body);
   void HandleExpertCallsEnded(ConnectionId connection);
 
-  // These concern only the inline shard.
-  void Poll();
-  [[nodiscard]] Time GetNextDeadline() const;
-  [[nodiscard]] StepProgress GetProgress() const;
-  [[nodiscard]] bool HasStepInFlight() const;
-
   [[nodiscard]] bool HasUrgentEvents() const;
-  [[nodiscard]] std::size_t GetOpenTokenCount() const;
+
+  // These concern only the inline shard.
+  void Poll() { inline_channel_.Poll(); }
+  [[nodiscard]] Time GetNextDeadline() const { return inline_channel_.GetNextDeadline(); }
+  [[nodiscard]] const DataShard& GetInlineShard() const { return inline_shard_; }
 
   // These concern only the planes.
   [[nodiscard]] bool HasPlanes() const { return !planes_.empty(); }
+  [[nodiscard]] std::size_t GetPlaneTokenCount() const;
   void SendInput(int index, PlaneInput input) {
     planes_.at(index).input.push_back(std::move(input));
   }
@@ -46,13 +45,6 @@ class NodeShards {
   [[nodiscard]] std::vector<float> GetLinkWeights() const;
 
  private:
-  struct InlineShard {
-    explicit InlineShard(const ShardContext& context)
-        : shard(context), channel(shard, context.now) {}
-
-    DataShard shard;
-    LocalShardChannel channel;
-  };
   struct PlaneChannel final : ShardChannel {
     void SendCommand(ShardCommand command) override { input.emplace_back(std::move(command)); }
     [[nodiscard]] bool HasUrgentEvents() const override { return !events.empty(); }
@@ -64,7 +56,8 @@ class NodeShards {
   };
 
   const BytesRetainer retain_bytes_;
-  std::optional<InlineShard> inline_;
+  DataShard inline_shard_;
+  LocalShardChannel inline_channel_;
   std::vector<PlaneChannel> planes_;
 };
 

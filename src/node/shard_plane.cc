@@ -21,7 +21,8 @@ ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard
       now_(now),
       transport_(config_, machine, *this),
       router_(MakeRouter(config_, machine)),
-      shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_}) {}
+      shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_,
+              config.data_thread_count}) {}
 
 void ShardPlane::ApplyInput(PlaneInput input, Time now) {
   now_ = now;

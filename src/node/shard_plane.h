@@ -9,7 +9,7 @@
 
 namespace hulmesh {
 
-// One of several shards of a machine, with a transport and a router of its own. The planes with
+// The shard of one data thread, with a transport and a router of its own. The planes with
 // the same index form a network beside that of the Nodes, with an equal share of each link's rate.
 // Like a Node, it is a state machine without sockets, clock or threads. Its driver repeats: apply
 // the Node's input, deliver link bytes, call Poll, drain the links, and pass the output on.

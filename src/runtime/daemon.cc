@@ -70,8 +70,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         batching_(config_.link_bytes_per_second, config_.emulates_links,
                   std::max<int>(poller_.GetLayout().nodes_per_cpu,
                                 is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
-        polling_(poller_.GetLayout().nodes_per_cpu,
-                 is_short_of_cpus_ || config_.GetPlaneCount() > 0),
+        polling_(poller_.GetLayout().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
     for (int index = 0; index < config_.GetPlaneCount(); ++index)
       data_threads_.emplace_back(config_, machine, index, node_, links_, clients_);
@@ -88,7 +87,6 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     poll_time_ = ReadClock();
     links_.ReportSchedulingDelay(poll_time_);
     node_.Poll(poll_time_);
-    SendPlaneInput();
     // The root's own client can return while the outcome goes down the spanning tree.
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);
     link_bytes += links_.Transmit(poll_set_);
@@ -100,7 +98,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     const bool expects_input =
         polling_.ExpectsInputAfter({start, link_bytes, next_round_time_ - start,
                                     node_.HasStepInFlight(), node_.GetSentStepBytes()});
-    poller_.FinishRound(link_bytes, expects_input && !clients_.IsAnyComputing(), poll_time_);
+    poller_.FinishRound(link_bytes,
+                        expects_input && !clients_.IsAnyComputing() && !node_.HasBusyPlanes(),
+                        poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start);
   }

@@ -90,6 +90,8 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
   PlaneLinks links(config_, node_links_, plane);
   PollSet poll_set;
   MemoryTrimmer trimmer(MemoryTrimmer::Scope::kThread);
+  // The first frame faults in the huge page of this thread's pool, which takes milliseconds.
+  std::ignore = plane.FillFrame(0, 0, ReadClock());
   const auto handle_input = [&](Input& input) {
     if (auto* batch = std::get_if<std::vector<PlaneInput>>(&input)) {
       const Time now = ReadClock();

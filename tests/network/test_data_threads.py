@@ -14,6 +14,7 @@ from python_support import (
     assert_results_equal,
     combine_slot_terms,
     exchange_until_no_rank_is_lost,
+    make_batch,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -50,11 +51,12 @@ def stop_thread(thread_id):
         ptrace(PTRACE_DETACH, thread_id, None, None)
 
 
-@pytest.mark.parametrize("token_count", [0, 1, 2, 200])
-def test_results_equal_the_reference_with_fewer_or_more_tokens_than_threads(cluster, token_count):
+@pytest.mark.parametrize("token_count", [0, 64, 65, 200])
+def test_results_equal_the_reference_on_the_nodes_thread_and_on_data_threads(cluster, token_count):
+    """At this hidden size, a batch of up to 64 tokens stays on the node's thread."""
     assert len(find_data_threads(cluster, 0)) == 3
     with cluster.connect() as client:
-        batches = make_batches(client, token_count)
+        batches = make_batches(client, token_count) | {3: make_batch(client.settings, 1)}
         assert_results_equal(client.exchange(batches), batches)
 
 
@@ -74,7 +76,7 @@ def test_workers_and_two_call_steps_get_the_requests_of_all_threads():
 )
 def test_all_connections_of_a_link_return_after_a_fault(cluster, fault, repair, flags):
     with cluster.connect() as client:
-        batches = make_batches(client, 50)
+        batches = make_batches(client, 100)
         cluster.inject_fault(fault, machine=3, **flags)
         result = client.exchange(batches, allow_refused=True)
         assert result.lost_ranks == ([3] if fault == "kill" else [])
@@ -110,11 +112,27 @@ def test_stalled_data_thread_stalls_its_node_until_it_resumes(cluster):
         return counts[0] == counts[1]
 
     with cluster.connect() as client, ThreadPoolExecutor() as executor:
-        batches = make_batches(client, 50)
+        batches = make_batches(client, 100)
         with stop_thread(thread_id):
             wait_until(is_event_loop_blocked)
             future = executor.submit(exchange_until_no_rank_is_lost, client, batches)
         assert_results_equal(future.result(), batches)
+
+
+@pytest.mark.parametrize(
+    ("cpu_count", "link_rate", "thread_count"),
+    [(4, "unlimited", 2), (4, "1Gbit", 2), (4, "50Mbit", 0), (3, "unlimited", 0)],
+)
+def test_default_follows_the_cpus_and_the_link_rate(cpu_count, link_rate, thread_count):
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) < cpu_count:
+        pytest.skip(f"needs {cpu_count} CPUs")
+    os.sched_setaffinity(0, cpus[:cpu_count])
+    try:
+        with start_small_cluster("2x1x1", link_rate=link_rate) as cluster:
+            assert len(find_data_threads(cluster, 0)) == thread_count
+    finally:
+        os.sched_setaffinity(0, cpus)
 
 
 @pytest.mark.parametrize("thread_count", [0, 33])

@@ -28,6 +28,10 @@ STREAMING_FLAGS = "--expert-api streaming --replicas 2"
 WORKER_FLAGS = f"{STREAMING_FLAGS} --workers 16 --model-id model --window 2 --pipelined"
 REBALANCING_KINDS = f"crash pause rehosting split {PROCESS_FAULTS}"
 DECODING_FLAGS = "--tokens 4 --layers 16 --window 16 --pipelined --link-rate unlimited"
+# A batch of over 32 of these tokens goes to the data threads.
+THREAD_FLAGS = (
+    "--data-threads 3 --torus 3x2x2 --hidden 4096 --tokens 64 --link-rate 200Mbit --retain-steps 32"
+)
 
 # The runs of a stage are concurrent. Stages follow each other.
 STAGES: dict[str, dict[str, str]] = {
@@ -56,14 +60,12 @@ STAGES: dict[str, dict[str, str]] = {
         "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
     },
     "threads": {
-        "threads": "--data-threads 3 --torus 3x2x2 --hidden 1024 --tokens 64 --link-rate 50Mbit "
-        "--window 2",
-        "threads_two_call": "--data-threads 2 --torus 3x2x2 --expert-api two_call --clients 2",
-        "threads_jobs": f"--data-threads 2 --torus 3x2x2 {STREAMING_FLAGS} --clients 3 --workers 4 "
+        "threads": f"{THREAD_FLAGS} --window 2",
+        "threads_two_call": f"{THREAD_FLAGS} --expert-api two_call --clients 2",
+        "threads_jobs": f"{THREAD_FLAGS} {STREAMING_FLAGS} --clients 3 --workers 4 "
         f"--kinds {JOB_KINDS}",
-        "threads_hosts": f"--data-threads 3 --torus 3x2x2 --hosts 3 {STREAMING_FLAGS} --workers 1 "
-        f"--model-id model --window 4 --pipelined --kinds {MACHINE_FAULTS} {PROCESS_FAULTS} "
-        "cut_link slow_link split",
+        "threads_hosts": f"{THREAD_FLAGS} --hosts 3 {STREAMING_FLAGS} --workers 1 --model-id model "
+        f"--window 4 --pipelined --kinds {MACHINE_FAULTS} {PROCESS_FAULTS} cut_link split",
     },
     "hosts": {
         "one_host": "--torus 3x2x2 --clients 2 --window 4 --pipelined "

@@ -175,7 +175,8 @@ void SourceTracker::OpenShardSources() {
   std::uint32_t row_count = 0;
   for (std::uint32_t token_index = 0; token_index < batch->GetTokenCount(); ++token_index) {
     if (IsPaddingToken(batch->GetExpertIds(token_index))) continue;
-    token_indexes[shards.SelectShard(context_.machine, token_index)].push_back(token_index);
+    token_indexes[shards.SelectShard(context_.machine, token_index, batch->GetTokenCount())]
+        .push_back(token_index);
     ++row_count;
   }
   phase_ = Phase::kStoring;

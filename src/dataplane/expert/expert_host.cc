@@ -169,7 +169,7 @@ void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
   const Time start_time =
       std::max(context_.now, delayed_terms_.empty() ? Time{} : delayed_terms_.back().ready_time);
   delayed_terms_.push_back(
-      {start_time + std::ssize(work.slots) * config.expert_row_time * config.data_thread_count,
+      {start_time + std::ssize(work.slots) * config.expert_row_time * context_.sharing_count,
        first_request_id_ + requests_.size(),
        {terms.data(), term}});
   OpenRequest(work);

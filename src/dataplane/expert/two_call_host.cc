@@ -147,8 +147,7 @@ void TwoCallHost::RecordComputeTime() {
   if (!start_time) return;
   int row_count = 0;
   for (const Request& request : requests_) row_count += std::popcount(request.GetSlots());
-  context_.RecordComputedRows(row_count,
-                              (context_.now - *start_time) / context_.config.data_thread_count);
+  context_.RecordComputedRows(row_count, (context_.now - *start_time) / context_.sharing_count);
 }
 
 void TwoCallHost::EndEpoch() {

@@ -22,6 +22,7 @@ struct ShardContext {
   MemoryAdmission& memory;
   ShardEnvironment& environment;
   const Time& now;
+  int sharing_count = 1;  // The shards that divide each of its batches, and so the experts' time.
 
   std::shared_ptr<const ForwardingSnapshot> snapshot;
   ReplicaBalancer balancer{machine};

@@ -189,12 +189,15 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
 bool OneCallSource::IsWindowOpen() const {
   const ClusterConfig& config = GetContext().config;
   const std::size_t byte_count = open_count_ * config.GetResultRowBytes();
+  // The shards divide these two limits among them.
+  const std::size_t rank_byte_count = byte_count * GetContext().sharing_count;
+  const std::size_t rank_open_count = open_count_ * GetContext().sharing_count;
   if (byte_count >= kWindowBytes &&
       (config.expert_mode == ExpertMode::kBuiltin ||
-       byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
+       rank_byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
     return false;
   }
-  return open_count_ < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
+  return rank_open_count < std::max<std::size_t>(kMinWindowTokenCount, GetTokenCount() / 2) ||
          GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
 }
 

@@ -207,6 +207,8 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
   if (scheduler.DrawBool(0.5)) {
     setup.config.data_thread_count = scheduler.DrawChoice<int>({2, 3});
     setup.options.max_shard_delay = scheduler.DrawLogUniform(100us, 30ms);
+    setup.options.max_inline_batch_bytes =
+        scheduler.DrawChoice<int>({0, 0, 1, 2}) * setup.config.GetResultRowBytes();
   }
   const int machine_count = setup.config.GetMachineCount();
   const bool is_small = machine_count <= kSmallMachineCount;

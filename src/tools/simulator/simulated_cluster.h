@@ -27,6 +27,7 @@ struct SimulationOptions {
   LogLimits log_limits;
   // Of a batch between a node and one of its planes, and in addition of a plane's frame.
   Duration max_shard_delay{};
+  std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;  // As in NodeOptions.
 };
 
 // A moment in the work of one machine at which a fault can be injected.

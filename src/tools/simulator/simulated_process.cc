@@ -52,7 +52,8 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
       node_(cluster.GetConfig(),
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
-             .log_limits = cluster.GetOptions().log_limits},
+             .log_limits = cluster.GetOptions().log_limits,
+             .max_inline_batch_bytes = cluster.GetOptions().max_inline_batch_bytes},
             *this, disk, scheduler_.GetTime()) {
   for (int index = 0; index < cluster.GetConfig().GetPlaneCount(); ++index) {
     planes_.emplace_back(cluster.GetConfig(), machine, index, node_, scheduler_,
@@ -68,7 +69,7 @@ LinkByteCounts SimulatedProcess::GetLinkByteCounts(Port port) const {
 }
 
 std::size_t SimulatedProcess::GetOpenTokenCount() const {
-  std::size_t count = planes_.empty() ? node_.GetStatus().open_token_count : 0;
+  std::size_t count = node_.GetInlineTokenCount();
   for (const SimulatedPlane& plane : planes_) count += plane.GetPlane().GetOpenTokenCount();
   return count;
 }
@@ -281,8 +282,7 @@ void SimulatedProcess::RunRound() {
   if (status.decided_step_count != previous_status.decided_step_count) {
     cluster_.ReachPoint(ProtocolPoint::kOutcomeAdopted, machine_);
   }
-  if ((planes_.empty() ? status.open_token_count : GetOpenTokenCount()) > 0)
-    cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
+  if (GetOpenTokenCount() > 0) cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
   if (status.root == machine_ &&
       (!status.result_counts || status.result_counts->under_replicated_count > 0)) {
     cluster_.ReachPoint(ProtocolPoint::kRepairing, machine_);
