@@ -40,8 +40,8 @@ int RunNode(const NodeArguments& arguments) {
     RunDaemon(state_directory, *machine);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
-    return 1;
   }
+  return 1;
 }
 
 CommandRunner DefineNode(CLI::App& command) {

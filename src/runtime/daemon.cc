@@ -306,7 +306,11 @@ void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   Daemon daemon(state_directory, machine);
-  while (true) daemon.RunRound();
+  try {
+    while (true) daemon.RunRound();
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+  }
 }
 
 }  // namespace hulmesh
