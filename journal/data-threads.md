@@ -16,12 +16,43 @@ transport, router and sockets.
 | Heartbeats on each connection, to detect a stalled thread | Not built. The node would reconnect at once. Its loop blocks instead, which the neighbors already detect |
 | A pair of client rings for each shard | Not built. `Sealed`, `DispatchComplete` and `LoadExperts` must follow rows in the other rings. The planes [share the one pair](client-path.md) |
 
+## Gain
+
+Median step on 32 quiet EPYC cores (AVX2), over three alternating runs, with `--hidden 7168 --optimize 0`. These are of the first version, which sent every batch to the planes and copied the workers' replies.
+
+| Case | 0.4.0 | 1 thread | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| 2x2x2, 4,096 tokens, unlimited links (s) | 0.80-0.89 | 0.81-1.01 | 0.53-0.56 | 0.40-0.41 | 0.38-0.40 |
+| Its nodes' CPU seconds for 6 steps; their peak GB | 43-49; 0.8 | | 54; 1.0 | 55; 1.2 | 56; 1.5 |
+| The same with client experts (s) | 0.85-1.02 | 1.03-1.10 | 0.88-0.89 | 0.86-0.91 | 0.88-0.89 |
+| Its CPU seconds; peak GB | 44-51; 1.8 | | 94; 3.2 | 97; 4.5 | 96; 5.3 |
+| 8x1x1, 2,048 tokens, 10 Gbit/s (s) | 0.55-0.59 | 0.56-0.64 | | | 0.26 |
+| 2x2x2, 64 tokens (ms) | 17.6-18.3 | 18.3-20.3 | | | 13.1-14.4 |
+| 2x2x2, 1 token (ms); p99 of 100 steps | 2.6-3.0; 5-7 | 2.7-3.3; 4-11 | | | 3.3-4.6; 23-48 |
+
+A fourth thread gains little, since 8 nodes then have more threads than the host has cores. On a shared Xeon, a step of the first case took 176 ms of CPU time on each of four data threads, and
+130 ms on the node's thread, mostly for copies and page faults. So the node's thread would limit more than five data threads, and the default is at most 4.
+
+| Later change | Effect |
+|---|---|
+| Planes read the workers' replies in the ring | 76 to 61 CPU seconds for 7 steps with client experts; one run each on the overloaded Xeon. The node's thread had needed 343 ms a step |
+| The planes divide the workers' window | Each plane had the whole window, which explains the memory above |
+| A batch with up to 256 KiB of results stays on the node's thread | The two small cases above break even near 160 KiB, by linear interpolation |
+| A data thread touches its pool's huge page when it starts | The slow small steps were the first few. Not measured by itself |
+| **Failed:** huge pages for the batch and the retained results | In a first step, the nodes' threads had 35,000-54,000 page faults instead of 147,000, but 1.8-2.0 CPU seconds instead of 1.4. Two runs each on the Xeon |
+
+The first step still takes about 0.19 s longer than the median, as it does with one thread.
+
 ## What the tests found
 
-The simulator runs two or three planes in half of its seeds. It found no violation that planes caused. The existing tests with real processes, run with three threads, found these:
+The simulator runs two or three planes in half of its seeds. Over 18,000 seeds had no violation that planes caused. Tests with real processes found these:
 
 | Finding | Cause | Fix |
 |---|---|---|
-| A worker that had resumed while its machine was paused got its tokens refused | The node's loop reads its clients before its links, and I had not seen that as a rule of the protocol | While the worker counts as paused, a plane holds its frames until the node has read its clients |
 | A link that the kernel slowed to a tenth counted as healthy | Each connection had an estimator for an equal share of the rate | One estimator takes the sum of all connections' counters |
 | `--expert-row-time` was three times as fast | Each shard emulated a whole device | Each takes a third of it. The time of a two-call caller is divided likewise |
+| A step could finish before the log said why a machine had stopped | The data threads closed their connections first | The node logs the reason before it closes anything |
+
+The node's loop reads its clients before its links, so that a resumed worker's heartbeat precedes the tokens. A plane has no such order, and so holds its frames while the worker counts as paused.
+
+Under the thread sanitizer, a process that had called `clone` with `CLONE_VM` reported races on data that a mutex guards. I first blamed libstdc++. The sanitizer's build now omits that flag.
