@@ -1,8 +1,10 @@
 #include "runtime/daemon.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
@@ -32,6 +34,12 @@ namespace {
 void SelectBatchScheduling() {
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
+
+// Once a process has several threads, each growth of this table waits for an RCU grace period. The
+// connections of data threads make it grow in the first steps. A refusal only costs that time.
+void ReserveDescriptorTable() {
+  const FileDescriptor last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDaemonDescriptorCount / 2 - 1));
 }
 
 PollingLayout SelectPollingLayout(const std::vector<MachineId>& local_machines, MachineId machine) {
@@ -304,6 +312,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
   SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
+  ReserveDescriptorTable();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   Daemon daemon(state_directory, machine);
   try {
