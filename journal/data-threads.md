@@ -38,10 +38,22 @@ A fourth thread gains little, since 8 nodes then have more threads than the host
 | Planes read the workers' replies in the ring | 76 to 61 CPU seconds for 7 steps with client experts; one run each on the overloaded Xeon. The node's thread had needed 343 ms a step |
 | The planes divide the workers' window | Each plane had the whole window, which explains the memory above |
 | A batch with up to 256 KiB of results stays on the node's thread | The two small cases above break even near 160 KiB, by linear interpolation |
-| A data thread touches its pool's huge page when it starts | The slow small steps were the first few. Not measured by itself |
+| A data thread touches its pool's huge page when it starts | My first guess for the slow small steps, which were the first few. Not measured by itself |
+| The descriptor table is reserved before any thread starts | With four data threads, it grew from 64 to 128 entries in the first steps, for which a threaded process waits an RCU grace period. The gain is not measured |
 | **Failed:** huge pages for the batch and the retained results | In a first step, the nodes' threads had 35,000-54,000 page faults instead of 147,000, but 1.8-2.0 CPU seconds instead of 1.4. Two runs each on the Xeon |
 
-The first step still takes about 0.19 s longer than the median, as it does with one thread.
+With these changes, except the reserved table, on the quiet cores and 2x2x2:
+
+| Case | 1 thread | 4 |
+|---|---|---|
+| 1 token (ms); p99 | 2.6-3.0; 4-8 | 2.8-3.4; 10-14 |
+| 1 token, client experts | 2.9-3.4; 5-10 | 2.8-3.2; 8-10 |
+| 16 tokens | 7.1-7.9; 11-14 | 6.9-8.1; 36-42 |
+| 32 tokens | 10.6-12.2; 15-20 | 9.1-10.2; 12-14 |
+| 4,096 tokens (s); p99 of 5 steps | | 0.35-0.39; 0.51-0.57 |
+| The same with client experts; peak GB | | 0.75-0.79; 0.96-1.01; 2.4 |
+
+The first large step still takes 0.15-0.2 s longer than the median, as on the ring with one thread.
 
 ## What the tests found
 
