@@ -74,6 +74,7 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
   // Without an id, the predecessor's peers on any of its machines count.
   std::map<ClientId, WorkerPositions> positions;
   if (client.model_id.empty()) positions = CollectPositions(workers_);
+  std::map<ClientId, LogPosition> departures;  // Of the predecessors without an id.
   for (const MachineId machine : machines.ToVector()) {
     if (machine >= workers_.size()) workers_.resize(machine + 1);
     WorkerRecord& worker = workers_[machine];
@@ -84,6 +85,7 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
         const LogPosition departure =
             std::max(worker.detach_position, positions[worker.client.id].last_detachment);
         worker.change_position = worker.is_attached ? position : std::min(departure, position);
+        if (worker.client.model_id.empty()) departures[worker.client.id] = worker.change_position;
       }
       worker.client = client;
       worker.attach_position = position;
@@ -91,8 +93,12 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
     worker.is_attached = true;
     ++worker.attach_count;
   }
-  // The client may have changed its model id, which holds for its absent ranks too.
   for (WorkerRecord& worker : workers_) {
+    // A predecessor's remaining records keep the departure that the overwritten ones had.
+    if (const auto found = departures.find(worker.client.id);
+        found != departures.end() && !worker.is_attached)
+      worker.detach_position = std::max(worker.detach_position, found->second);
+    // The client may have changed its model id, which holds for its absent ranks too.
     if (worker.client.id == client.id) worker.client.model_id = client.model_id;
   }
 }

@@ -87,6 +87,19 @@ TEST_F(WorkerTableTest, DatesAPredecessorByItsLastRank) {
   EXPECT_THAT(FindConflicts(2, {2}), ElementsAre(0));
 }
 
+TEST_F(WorkerTableTest, DatesAPredecessorByARankThatAnotherWorkerHasTaken) {
+  AttachWorker(1, {0, 1});
+  DetachWorkers({0});
+  AttachWorker(2, {2});
+  DetachWorkers({1, 2});
+  const LogPosition departure_position = position_;
+  AttachWorker(3, {1});
+  DetachWorkers({1});
+  AttachWorker(4, {0});
+  EXPECT_EQ(table_.GetWorker(0).change_position, departure_position);
+  EXPECT_THAT(FindConflicts(2, {2}), ElementsAre(0));
+}
+
 TEST_F(WorkerTableTest, DatesAPeerByItsFirstRank) {
   AttachWorker(1, {0});
   AttachWorker(2, {1});

@@ -190,6 +190,13 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
   for (auto& [job, runs] : runs_) {
     JobRun& run = runs.back();
     for (const MachineId machine : entry.connected_ranks.ToSet().ToVector()) {
+      // A worker without an id that the run has accepted on one machine owns its absent ones too.
+      const ClientDescription& predecessor = registry_.workers.GetWorker(machine).client;
+      const WorkerIdentity previous = GetWorkerIdentity(predecessor);
+      if (predecessor.model_id.empty() && std::ranges::any_of(run.workers, [&](const auto& each) {
+            return each.second == previous;
+          }))
+        run.workers.try_emplace(machine, previous);
       run.has_other_worker |=
           run.workers.try_emplace(machine, identity).first->second != identity ||
           entry.client.model_id != run.model_id;
