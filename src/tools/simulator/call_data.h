@@ -82,6 +82,7 @@ struct SimulatedCall final : ClientCall {
   Epoch first_epoch = 0;  // The oldest epoch of the client's nodes at `start_time`.
   bool follows_unresolved_outcome = false;  // Of its caller, since the last failed step.
   bool needs_join = false;                  // As in Submit.
+  CallIndex error_end_index = UINT64_MAX;   // As in Submit, once that is sent.
   bool is_cancelled = false;
   bool is_retired = false;
 

@@ -73,20 +73,11 @@ void LogChecker::CheckReplacement(const ClientAttached& entry) {
 }
 
 void LogChecker::RecordRejection(const CallRejected& entry) {
-  const auto is_origin = [&](const JobFailure& earlier) {
-    return earlier.index < entry.call.index && earlier.failure == entry.failure &&
-           HasOwnOrInheritedCause({.call = {entry.call.job, earlier.index},
-                                   .epoch = history_.GetRegistry().epoch,
-                                   .failure = earlier.failure});
-  };
-  const auto is_dispatch = [](const SimulatedCallPointer& call) {
-    return call->description.is_two_call;
-  };
-  if (std::ranges::any_of(history_.GetRegistry().jobs.FindJob(entry.call.job)->rejections,
-                          is_origin) &&
-      std::ranges::any_of(history_.GetCalls(entry.call), is_dispatch)) {
-    inherited_failures_.emplace(entry.call, entry.failure);
-  }
+  // A join is explained, and counted, only once its step is decided.
+  if (entry.failure.code == FailureCode::kJoin ||
+      HasOwnOrInheritedCause(
+          {.call = entry.call, .epoch = history_.GetRegistry().epoch, .failure = entry.failure}))
+    rejections_.emplace(entry.call, entry.failure);
 }
 
 void LogChecker::RecordBarriers(const Job& job) {
@@ -276,9 +267,15 @@ bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run
 }
 
 bool LogChecker::HasOwnOrInheritedCause(const Outcome& outcome) {
-  const auto inherited = inherited_failures_.find(outcome.call);
-  return IsFailureExplained(outcome, outcome.failure.value().code) ||
-         (inherited != inherited_failures_.end() && inherited->second == outcome.failure);
+  if (IsFailureExplained(outcome, outcome.failure.value().code)) return true;
+  // A dispatch fails with an earlier rejection whose exception its caller had not received.
+  const auto has_inherited = [&](const SimulatedCallPointer& call) {
+    if (!call->description.is_two_call || call->error_end_index >= outcome.call.index) return false;
+    return std::any_of(rejections_.lower_bound({outcome.call.job, call->error_end_index}),
+                       rejections_.lower_bound(outcome.call),
+                       [&](const auto& entry) { return entry.second == outcome.failure; });
+  };
+  return std::ranges::any_of(history_.GetCalls(outcome.call), has_inherited);
 }
 
 bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
@@ -339,9 +336,14 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       return std::ranges::none_of(calls, [&](const SimulatedCallPointer& call) {
         const MachineSet members = history_.GetMemberBounds(call->first_epoch).certain;
         for (std::size_t index = 0; index < call->rank_data.size(); ++index) {
-          if (call->rank_data[index].is_sent && !call->error &&
-              call->client->GetConnectedTime(index) < call->start_time &&
-              members.Contains(call->client->GetOptions().ranks[index])) {
+          const MachineId rank = call->client->GetOptions().ranks[index];
+          // A node can have a later epoch before its log has reached the rank's eviction.
+          const auto attachment = attachments_.find({job.id, rank});
+          const bool has_returned_later = attachment != attachments_.end() &&
+                                          attachment->second.return_time >= call->start_time &&
+                                          job.FindRank(rank)->begin_index > outcome.call.index;
+          if (call->rank_data[index].is_sent && !call->error && !has_returned_later &&
+              call->client->GetConnectedTime(index) < call->start_time && members.Contains(rank)) {
             return true;
           }
         }

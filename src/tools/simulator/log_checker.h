@@ -65,8 +65,7 @@ class LogChecker {
   std::map<ClientId, std::set<ClientId>> predecessor_peers_;
   std::map<JobId, Time> timeout_times_;  // Of each job's latest step that has timed out.
   std::map<JobId, int> unannounced_join_counts_;
-  // Dispatches that were rejected with the explained failure of an earlier, undecided call.
-  std::map<CallId, Failure> inherited_failures_;
+  std::map<CallId, Failure> rejections_;  // Those of CallRejected that have a cause.
   std::set<JobId> failed_jobs_;
   Time preparation_time_{};
   Epoch preparation_epoch_ = 0;

@@ -224,6 +224,7 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   Require<Error>(!std::exchange(data.is_sent, true), "P2: {} sends index={} twice to rank={}",
                  GetName(), submit.index, options_.ranks[rank_index]);
   call->needs_join |= submit.needs_join;
+  call->error_end_index = submit.error_end_index;
   call->model_id = options_.client.model_id;
   // The client no longer waits for its job to start.
   std::erase_if(waits_, [](const Wait& wait) { return wait.is_skip; });
