@@ -248,7 +248,11 @@ def test_rank_with_an_old_model_learns_the_index_of_its_job(is_restarted, model_
 
     def run_rank(rank, client):
         if rank == 1:
-            assert fail_iteration(client, 1, {}).next_index == 5
+            error = fail_iteration(client, 1, {})
+            # The peer's entry step can announce the join before this rank has entered.
+            if is_restarted and error.__cause__.reason == FailureReason.JOIN:
+                error = fail_iteration(client, 1, {})
+            assert error.next_index == 5
         error = fail_iteration(client, 5, make_batches(client, 2, rank))
         assert error.__cause__.reason == FailureReason.MODEL_MISMATCH
 
