@@ -32,6 +32,17 @@ The alternative, a model id in each call, would have let a fast rank reach a pee
 
 The simulator changes one or all workers at random times. Its first report (1 of 1,500 seeds) was the checker's: it did not accept a worker that changed to the job's own model.
 
+## A change that never finishes
+
+At first the simulator killed each client that was changing its model when the faults ended, so no seed checked that a change finishes. Now such clients change back, and the run waits for the log. Two cycles of waits showed.
+
+| Cycle | Seeds | Fix |
+|---|---|---|
+| The change waited for an open dispatch, and held back the next dispatch, which its caller makes before the combine | 2 of 11,600 | A call behind an open dispatch precedes the change, as it also passes the window's limit on bytes. A caller that always has a dispatch open makes the change time out, and loses no step. |
+| The change waited for a call that awaited its job's start, which the root refused because of the old id ([JB101](bugs/JB101-model-mismatch-misses-a-waiting-rank.md)) | 5 of about 13,000 | The job starts after the first mismatch, and its nodes fail the step. |
+
+Running the waiting call with the new id would also end the second cycle, but its caller made it for the old weights.
+
 ## Workers without an id
 
 [K5](bugs/K5-workers-without-model-id.md) forbids a replacement beside the predecessor's peers. A restart of all workers must keep working, and there the log shows the same thing for a while:
@@ -46,3 +57,4 @@ the old processes exit at different times, and after a restart of the cluster th
 
 At first every request with `attach_number` 1 was deferred. In 1 of 4,000 seeds its reply was lost, and the client waited, as an old worker, for all of its successors to leave. Only a client that the log does not have waits now.
 In another seed, a predecessor had left one of its machines early, and met the peer only on the other. Its departure is now that from its last machine.
+That date must outlive the record of the last machine ([JB100](bugs/JB100-replacement-in-two-attachments-fails-no-step.md)).

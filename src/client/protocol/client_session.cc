@@ -152,7 +152,11 @@ void ClientSession::SendCalls(Time now) {
   const std::deque<CallPointer>& calls = calls_.GetCalls();
   for (std::size_t position = 0; position < std::min(calls.size(), kMaxOpenCallCount); ++position) {
     const CallPointer& call = calls[position];
-    if (!call->id || call->serial > model_change_serial_.value_or(UINT64_MAX)) return;
+    if (!call->id) return;
+    if (call->serial > model_change_serial_.value_or(UINT64_MAX)) {
+      if (!follows_open_dispatch) return;
+      model_change_serial_ = call->serial;
+    }
     if (call->is_decided_) continue;
     if (!call->is_complete) {
       byte_count += call->description.byte_count;

@@ -96,9 +96,10 @@ class ClientSession {
     return has_peers_ && serial <= errors_.GetResumedSerial();
   }
 
-  // Sends no later call until EndModelChange. Throws InvalidArgument during another change.
+  // Sends no later call until EndModelChange, except behind an open dispatch, whose Combine may
+  // wait for that call. Throws InvalidArgument during another change.
   void BeginModelChange();
-  // True once the calls before BeginModelChange are retired.
+  // True once the calls that precede the change are retired.
   [[nodiscard]] bool CanChangeModel() const;
   // Another id than the present one requires CanChangeModel. The later calls run with `model_id`.
   void EndModelChange(std::string model_id);

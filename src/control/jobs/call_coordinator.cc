@@ -259,8 +259,11 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
   if (!has_own_model) models = ListWorkerModels(workers);
   const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
                              call.submitted->shape && !call.submitted->shape->is_two_call;
+  // The failure below does not reach a rank that awaits the start, so it is not repeated.
+  const bool follows_mismatch =
+      job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
   if (needs_workers && models.size() > 1 &&
-      !(has_own_model && call.submitted->shape->IsLabelComparison())) {
+      !(has_own_model && (follows_mismatch || call.submitted->shape->IsLabelComparison()))) {
     // All callers have noticed the previous failure, so this one keeps its code.
     return AddFailure(job, call.layer,
                       {FailureCode::kModelMismatch,

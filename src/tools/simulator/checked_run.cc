@@ -38,6 +38,8 @@ void CheckedRun::AwaitHealthyCluster() {
 void CheckedRun::AwaitProcesses() {
   AwaitCondition("clients or workers do not connect",
                  [&] { return launcher.AreProcessesConnected(); });
+  AwaitCondition("a change of a model id does not finish",
+                 [&] { return !launcher.IsChangingModel(); });
 }
 
 void CheckedRun::AwaitCompleteSteps() {

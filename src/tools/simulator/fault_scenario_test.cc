@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "hulmesh/types.h"
 #include "tools/simulator/checked_run.h"
 #include "topology/topology_builders.h"
 
@@ -728,6 +729,49 @@ TEST_P(FaultScenarioTest, MeasuresIdleDirectionOfALinkWhoseOtherDirectionIsSlow)
   ASSERT_TRUE(scheduler_.RunUntil([&] { return std::ranges::any_of(links, is_degraded); }, 60s));
   scheduler_.RunFor(20ms);
   EXPECT_TRUE(std::ranges::all_of(links, is_degraded));
+}
+
+// The change begins between the two dispatches that the caller makes before it combines the first.
+TEST_P(FaultScenarioTest, ChangesModelBehindADispatchWhoseCombineAwaitsTheNextDispatch) {
+  RandomSetup setup = MakeWorkerSetup(
+      {.pass_length = 2, .is_two_call = true, .overlaps_dispatches = true, .overlap_count = 2});
+  setup.has_model_ids = true;
+  StartRun(std::move(setup));
+  const auto has_only_first_dispatch = [&] {
+    const std::deque<CallPointer>& calls = GetClient(kRankSlot).GetSession().GetCalls();
+    return calls.size() == 1 && static_cast<const SimulatedCall&>(*calls[0]).position % 2 == 0;
+  };
+  ASSERT_TRUE(scheduler_.RunUntil(has_only_first_dispatch, 60s));
+  const Time start_time = scheduler_.GetTime();
+  for (const std::size_t slot : {kRankSlot, kOtherSlot})
+    GetClient(slot).SetModel(std::string(kOtherModelId), kNoiseVariantCount);
+  run_->AwaitProcesses();
+  EXPECT_LT(scheduler_.GetTime() - start_time, setup_.call_timeout / 2);
+  CheckRecovery();
+}
+
+// The rank that synchronizes after a failure has no index for its next call until the job starts.
+TEST_P(FaultScenarioTest, ReportsModelMismatchToARankThatAwaitsItsJobsStart) {
+  RandomSetup setup = MakeWorkerSetup({.kind = CallerKind::kRestart});
+  setup.processes[kRankSlot].caller.kind = CallerKind::kSynchronize;
+  setup.has_model_ids = setup.has_unbounded_timeouts = true;
+  StartRun(std::move(setup));
+  SimulatedClient& client = GetClient(kRankSlot);
+  client.SetModel(std::string(kOtherModelId), kNoiseVariantCount);
+  run_->AwaitProcesses();
+  RunSteps(8);
+  std::set<std::uint64_t> failed_serials;
+  run_->AwaitCondition("a rank no longer gets MODEL_MISMATCH", [&] {
+    for (const RecordedStep& step : GetSteps()) {
+      for (const SimulatedCallPointer& call : run_->checker.history.GetCalls(step.outcome.call)) {
+        const std::optional<StepFailed> error = call->FindError<StepFailed>();
+        if (call->client == &client && error && error->GetKind() == FailureKind::kModelMismatch)
+          failed_serials.insert(call->serial);
+      }
+    }
+    return failed_serials.size() >= 4;
+  });
+  CheckRecovery();
 }
 
 // An expected failure (NW81): each restart of machine 2 causes an epoch, which restarts the step.

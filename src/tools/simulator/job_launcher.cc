@@ -104,9 +104,10 @@ void JobLauncher::EndFaults() {
   has_faults_ = false;
   for (Process& process : processes_) {
     SimulatedClient& client = *process.client;
-    if (&process != slot_processes_[process.slot] || client.IsLeaving() ||
-        client.IsChangingModel() || client.GetOptions().client.model_id == kOtherModelId) {
+    if (&process != slot_processes_[process.slot] || client.IsLeaving()) {
       client.Kill();
+    } else if (client.IsChangingModel() || client.GetOptions().client.model_id == kOtherModelId) {
+      client.SetModel(std::string(kModelId), 0);
     }
     client.SetPaused(false);
     for (std::size_t index = 0; index < client.GetOptions().ranks.size(); ++index) {
@@ -151,6 +152,12 @@ bool JobLauncher::AreProcessesConnected() const {
       }
     }
     return true;
+  });
+}
+
+bool JobLauncher::IsChangingModel() const {
+  return std::ranges::any_of(processes_, [](const Process& process) {
+    return process.client->IsAlive() && process.client->IsChangingModel();
   });
 }
 

@@ -38,8 +38,8 @@ class JobLauncher {
   Process& StartCompetitor(std::size_t slot);
   // Starts a process in each slot that has no live one, after a random delay.
   void StartMissingProcesses();
-  // Ends the callers' mistakes, and the processes that are not those of their slots, have the
-  // other model or are changing theirs. Resumes the others.
+  // Ends the callers' mistakes, and the processes that are not those of their slots. Resumes the
+  // others, and has them change to `kModelId`.
   void EndFaults();
   // Makes the callers begin their next pass soon. Most times would otherwise find them idle.
   void WakeCallers();
@@ -49,6 +49,7 @@ class JobLauncher {
   // Returns nullptr if the slot has no live process.
   [[nodiscard]] Process* FindProcess(std::size_t slot) const;
   [[nodiscard]] bool AreProcessesConnected() const;
+  [[nodiscard]] bool IsChangingModel() const;
   [[nodiscard]] bool HasLiveProcess() const;
   // Returns whether each caller has had a call acknowledged that it made after `time`. A caller
   // whose only rank is `exempt_rank` need not.

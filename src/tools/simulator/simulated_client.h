@@ -46,7 +46,11 @@ class SimulatedClient final : private SessionHost {
 
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool HasBrokenConnection() const { return has_broken_connection_; }
-  [[nodiscard]] bool IsChangingModel() const { return has_requested_model_ || next_model_; }
+  // True from SetModel until the cluster has recorded the id.
+  [[nodiscard]] bool IsChangingModel() const {
+    return has_requested_model_ || next_model_ ||
+           (HasChangedModel() && !session_.IsModelIdRecorded());
+  }
   [[nodiscard]] bool HasChangedModel() const { return model_change_time_ != Time::min(); }
   [[nodiscard]] bool IsLeaving() const { return is_leaving_; }
   [[nodiscard]] bool IsAlive() const { return end_time_ == kNever; }
