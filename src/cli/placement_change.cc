@@ -27,8 +27,7 @@ std::vector<HostLists> ListLayers(const ClusterConfig& config, const PlacementRo
 class LayerPlanner {
  public:
   explicit LayerPlanner(const PlacementState& state)
-      : state_(state),
-        limits_(state.slot_limits),
+      : limits_(state.slot_limits),
         redundancy_(state.config, state.serving_hosts, state.ListHostGroups(state.basis.drained)),
         host_groups_{state.serving_hosts} {
     // A machine that does not serve loads nothing now.
@@ -86,7 +85,6 @@ class LayerPlanner {
                             machines.ToString(), layer, kNoTargetReason));
   }
 
-  const PlacementState& state_;
   std::vector<int> limits_;
   RedundancyRule redundancy_;
   std::vector<MachineSet> host_groups_;  // The serving hosts, then of each job and model.
