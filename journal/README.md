@@ -9,6 +9,9 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Jobs, commit and membership
 
 - [Jobs, and how calls pair](jobs-and-pairing.md)
+- [Resending only the lost attempts](local-repair.md)
+- [Hedging overdue tokens and backups](hedging.md)
+- [Replacing a failed etcd leader](etcd-failover.md)
 - [Iterations](iterations.md)
 - [Changing and replacing a model](model-identity.md)
 - [One decision log, with group commit](decision-log.md)
@@ -19,6 +22,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Routing
 
+- [Holds and stretches only where they can keep the load promise](routing-replicas.md)
 - [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
@@ -38,6 +42,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Data plane
 
 - [A boundary between the data plane and the control plane](data-plane-boundary.md)
+- [A plane for each thread](data-threads.md)
+- [The client's path with several threads](client-path.md)
 - [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
 - [A node's memory](node-memory.md)
@@ -75,6 +81,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Tensors on a GPU](gpu-tensors.md)
 - [Gradients](gradients.md)
 - [Whole Transformers models](whole-models.md)
+- [The vLLM plug-in](vllm-plugin.md)
 - [Experts that move, change and train](moving-experts.md)
 
 ## Hosts and operation
