@@ -48,3 +48,21 @@ A link state grows by 24 bytes after its machine's first loss.
   its entries a minute later. The next epoch used to free them. Now a shard closes the earlier relays of a call without ranks, and refuses their tags.
 - **Backup paths.** A token carries the paths of its backup from the time of its routing. After an epoch they can cross a dead link, and the holder would wait for that row.
 - **Two requests for one slot.** Each attempt can leave a retained request on the same host, and both would answer a third attempt.
+
+## Planted bugs
+
+Failing seeds of 0-1999, with nondeterministic experts in half of them. A seed's meaning changes with the code, so these counts do too.
+
+| Planted bug | Seeds | Otherwise |
+|---|---|---|
+| `ignore_reset_link` | 26 | |
+| `accept_stale_epoch` | 10 | |
+| `recompute_finished_tokens` | 7 | |
+| `reuse_handle_of_lost_attempt` | 2 | |
+| `ignore_detours` | 1 | |
+| `return_losing_attempt` | 0; 1 with hedging | |
+| `use_stale_delivery` | 0; 1 with data threads | |
+| `ignore_late_loss` | 1; 0 with hedging | A unit test |
+| `accept_epoch_before_admission`, `answer_slot_twice`, `count_failure_of_earlier_epoch`, `use_backup_path_of_earlier_epoch`, `load_before_shard_knows` | 0 | A unit test each |
+
+A campaign's steps have few tokens and end within milliseconds, so an attempt seldom outlives an epoch and then completes. A focus on long steps with frequent epochs is missing.

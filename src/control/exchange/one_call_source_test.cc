@@ -115,6 +115,13 @@ TEST_F(OneCallSourceTest, SendsNoRequestBeforeTheWorkerHasConfirmedItsExperts) {
   ExpectResult({0, 1});
 }
 
+TEST(DelayedShardTest, WorkerIsAskedToLoadOnlyOnceTheShardKnowsOfIt) {
+  ExchangeCluster cluster(/*shard_count=*/1, /*max_shard_delay=*/30ms);
+  const Time start_time = cluster.now;
+  cluster.AttachWorker(1);  // Advances the time until the worker has its request.
+  EXPECT_GT(cluster.now, start_time);
+}
+
 TEST_F(OneCallSourceTest, RefusesExpertWhoseLoadFailed) {
   AttachWorker(1);
   ConfirmLoad(1, "out of memory");
@@ -265,6 +272,37 @@ TEST_F(AttemptTest, FailureOfReplacedAttemptCausesNoRetry) {
   EXPECT_EQ(CountSentTokens(), 3);
   AnswerRequests({4});
   ExpectWinner(4);
+}
+
+TEST_F(AttemptTest, FailureInAnEarlierEpochsAttemptExcludesNoHost) {
+  BeginEpoch();
+  RunUntilIdle();
+  SendReply(3, machines[3].requests.at(0), /*failed_slots=*/1);
+  AnswerRequests({3, 4});
+  ExpectWinner(3);
+}
+
+TEST_F(OneCallSourceTest, ResultTakesItsBackupPathOnlyInTheEpochOfItsAttempt) {
+  machines[0].backup_holders = {7};
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, -1, 1, -1}));
+  AnswerRequests({1});
+  BeginEpoch();
+  RunUntilIdle();
+  AnswerRequests({3});
+  EXPECT_THAT(machines[0].backup_paths, ElementsAre(ElementsAre(1), IsEmpty()));
+}
+
+TEST_F(OneCallSourceTest, HostWithTheRequestsOfTwoAttemptsAnswersAThirdOnce) {
+  StartWorkers({1, 3, 4});
+  StartCall(0, MakeSubmit({0, 1}));
+  GetExchange(0).SetLinks({.unresponsive_workers = MakeRanges(3).ToSet()});
+  RunUntilIdle();
+  ASSERT_THAT(machines[1].requests, SizeIs(2));
+  BeginEpoch(/*readmitted=*/0);
+  RunUntilIdle();
+  AnswerRequests({1, 4});
+  ExpectResult({0, 41});
 }
 
 TEST_F(AttemptTest, UnansweredLoserBlocksNeitherAnEpochNorAPlacement) {

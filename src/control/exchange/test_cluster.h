@@ -96,7 +96,8 @@ class TestMachine final : public ShardEnvironment, public ResultWriter {
     missing_row_counts[description.call] = description.row_count;
   }
   void AppendResult(const CallId& call, const TokenResult& /*result*/,
-                    const BackupPaths& /*paths*/) override {
+                    const BackupPaths& paths) override {
+    backup_paths.push_back(paths[0]);
     --missing_row_counts.at(call);
   }
   [[nodiscard]] BackupState GetBackupState(const CallId& call) const override {
@@ -105,13 +106,15 @@ class TestMachine final : public ShardEnvironment, public ResultWriter {
   }
   void AbandonResults(const CallId& call) override { missing_row_counts.erase(call); }
   [[nodiscard]] std::vector<MachineId> GetBackupHolders(const CallId& /*call*/) const override {
-    return {};
+    return backup_holders;
   }
   [[nodiscard]] std::vector<CallId> TakeChangedCalls() override { return {}; }
 
   std::uint64_t available_memory = 1 << 30;
   std::map<CallId, std::uint32_t> missing_row_counts;
-  std::deque<Request> requests;  // Their rows are invalid.
+  std::vector<MachineId> backup_holders;
+  std::vector<std::vector<Port>> backup_paths;  // To the first holder, for each result.
+  std::deque<Request> requests;                 // Their rows are invalid.
   std::map<CallIndex, std::map<std::uint32_t, Result>> results;
   std::vector<LoadExperts> loads;
   std::vector<RequestsCancelled> cancellations;
