@@ -65,6 +65,8 @@ The simulator runs two or three planes in half of its seeds. Over 18,000 seeds h
 | `--expert-row-time` was three times as fast | Each shard emulated a whole device | Each takes a third of it. The time of a two-call caller is divided likewise |
 | A step could finish before the log said why a machine had stopped | The data threads closed their connections first | The node logs the reason before it closes anything |
 
+A plane that does not hold early frames is detected within 50 seeds. A late result that keeps the backup paths of its earlier epoch fails none of 1,200 seeds, so no test covers that rule.
+
 The node's loop reads its clients before its links, so that a resumed worker's heartbeat precedes the tokens. A plane has no such order, and so holds its frames while the worker counts as paused.
 
 Under the thread sanitizer, a process that had called `clone` with `CLONE_VM` reported races on data that a mutex guards. I first blamed libstdc++. The sanitizer's build now omits that flag.
