@@ -370,6 +370,18 @@ TEST_F(HedgeTest, HedgesStopAtTheBudget) {
   EXPECT_THAT(machines[0].results[0], SizeIs(1000));
 }
 
+TEST_F(HedgeTest, LongStepHasNoHedges) {
+  config.link_bytes_per_second = 1000;
+  StartTokens(50);
+  for (int count = 0; count < 10; ++count) AdvanceTime(1min);
+  const std::size_t request_count = machines[7].requests.size();
+  ASSERT_LT(request_count, 50);
+  SuspectHosts({1});
+  EXPECT_THAT(machines[7].requests, SizeIs(request_count));
+  AnswerRequests({7, 1});
+  EXPECT_THAT(machines[0].results[0], SizeIs(50));
+}
+
 TEST_F(AttemptTest, FreesTheEntriesOfACallWhoseRanksAreAllLost) {
   BeginEpoch();
   ApplyEntry(RanksLost{kJob, MachineRanges(MachineSet::MakeFull(kMachineCount))});

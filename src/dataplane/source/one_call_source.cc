@@ -22,6 +22,10 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
 constexpr std::uint32_t kTokensPerHedge = 128;
 constexpr std::uint32_t kMaxHedgeBurst = 256;
 
+bool IsLongStep(const ClusterConfig& config, Duration expected_duration) {
+  return expected_duration >= kLongStepDuration + kLongStepLatencyCount * config.link_latency;
+}
+
 }  // namespace
 
 MachineSet OneCallSource::FindLoadingHosts() const {
@@ -137,6 +141,8 @@ void OneCallSource::HandleLinksChanged() {
 void OneCallSource::HedgeToken(std::uint32_t token_index) {
   std::uint32_t& debt = GetContext().hedge_debt;
   if (!IsRunning() || debt >= kMaxHedgeBurst * kTokensPerHedge) return;
+  // The links limit a long step, so hedges after false reports would multiply its time and load.
+  if (IsLongStep(GetContext().config, GetExpectedDuration())) return;
   TokenRoute route;
   RouteToken(MakeRetryRequest(token_index), route);
   if (route.refused_slots != 0 || IsBlocked(route)) return;
@@ -198,7 +204,7 @@ bool OneCallSource::IsWindowOpen() const {
     return false;
   }
   return rank_open_count < std::max<std::size_t>(kMinWindowTokenCount, GetTokenCount() / 2) ||
-         GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
+         !IsLongStep(config, GetExpectedDuration());
 }
 
 void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {
