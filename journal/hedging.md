@@ -72,6 +72,9 @@ On an overloaded host, the first step had 56 reports, with timeouts from 14 ms, 
 - The timeout is at least a recent step's time, up to 200 ms, and the first steps count as long.
 - A machine that has itself been 250 ms late reports nothing for 3 s. At a load average of over 300, the timeout of 200 ms alone had still used the whole budget.
 
+**The limit of 200 ms was still wrong.** On an overloaded host, steps of 1.3 s had false reports, and a reported link makes sources route without prices
+([NW151](bugs/NW151-hedges-double-a-long-step.md)). The timeout is now a whole recent step. The cost: where steps are long or far apart, a silent fault waits for its detection, as in 0.4.0.
+
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.

@@ -94,7 +94,7 @@ Duration LinkProber::UpdateSharedDelay() {
 }
 
 Duration LinkProber::GetStepTime() const {
-  return std::min(std::ranges::min(step_intervals_), LinkMonitor::kHeartbeatInterval);
+  return std::ranges::min(step_intervals_);
 }
 
 Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {

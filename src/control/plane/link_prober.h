@@ -55,7 +55,7 @@ class LinkProber {
   Time idle_time_{};  // Of the latest Poll without a wait.
   Time outcome_time_{};
   // Between the latest outcomes. The first steps of a cluster count as long.
-  std::array<Duration, 2> step_intervals_{Duration::max(), Duration::max()};
+  std::array<Duration, 2> step_intervals_{std::chrono::hours(1), std::chrono::hours(1)};
   std::uint64_t decided_step_count_ = 0;
   std::uint64_t charged_report_count_ = 0;
   Time next_report_time_ = Time::min();  // That the cluster's budget allows.
