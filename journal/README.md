@@ -112,6 +112,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
 - [A manual for a newcomer](manual.md)
+- [Version 0.5.0 against 0.4.0](measurements-0.5.0.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
 - [Measuring version 0.3.0](measurements-0.3.0.md)
 - [Measuring version 0.2.0](measurements-0.2.0.md)

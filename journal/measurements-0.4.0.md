@@ -1,7 +1,7 @@
 # What the fixes of version 0.4.0 cost
 
 Each comparison alternated 615ae9a with a later commit, three times, on a host with 32 cores that ran nothing else. All runs are of real processes, and verified
-every token. The [manual](../docs/performance.md#this-version-against-030) has the last comparison, of a8da329, whose runs had 4 to 29 s of steal.
+every token. The manual of version 0.4.0 has the last comparison, of a8da329, whose runs had 4 to 29 s of steal.
 
 | Commit | Has | `reference`, step p50 | 615ae9a beside it | Step with a kill |
 |---|---|---|---|---|

@@ -1,0 +1,50 @@
+# Version 0.5.0 against 0.4.0
+
+`scripts/measure short` on 32 idle AMD EPYC vCPUs without AVX-512, alternately with commit 4bc7132, three times each. Every token was verified. Cells are the three runs in order.
+
+## After the data threads, hedging and the new hold rule (commit f3506dfc)
+
+| Case | 0.4.0 | f3506dfc |
+|---|---|---|
+| `fast`, p50 in s | 0.788, 0.891, 0.912 | 0.369, 0.393, 0.410 |
+| `fast_client` | 1.052, 1.016, 0.985 | 0.636, 0.680, 0.735 |
+| `ring_10gbit`, p99 over the busiest link | 6.03, 7.02, 6.41 | 3.09, 3.20, 3.02 |
+| `decode_8`, pass p50 in ms | 58.9, 66.4, 59.2 | 52.8, 59.2, 55.5 |
+| `decode_16` | 177.5, 182.1, 175.8 | 160.6, 171.7, 165.4 |
+| `reference`, p50 in s | 0.917, 0.934, 0.978 | 0.915, 1.025, 1.022 |
+| The same, p99 | 1.170, 1.160, 1.160 | 1.143, 1.251, 1.189 |
+| `rebalanced`, p50 | 1.009, 1.083, 1.090 | 0.764, 0.784, 0.792 |
+| `pause`, longest step in ms | 738, 708, 737 | 25, 27, 19 |
+| `cut_link` | 737, 728, 737 | 25, 25, 17 |
+
+`reference` was 4-10% slower in two of the three pairs. The cause is not known; false reports of unresponsive links, which [NW151](bugs/NW151-hedges-double-a-long-step.md) has since limited, are one candidate.
+
+These ran only on f3506dfc:
+
+| Case | Three runs |
+|---|---|
+| `speed/balanced`, p50 in s | 0.739, 0.754, 0.827 |
+| `pause_root_after_neighbor_2500`, longest step in ms | 696, 666, 708 |
+| `pause_etcd_leader`, added delay in ms | 149, 206, 191 |
+| `worker_pauses_300`, longest step in ms; slowdown | 39, 48, 43; 1.09, 1.07, 1.07 |
+
+## After the boundary alone (commit e6cef1e)
+
+The third run of e6cef1e lost 243 CPU seconds to the hypervisor, against 3 to 4 in the others.
+
+| Case | 0.4.0 | e6cef1e |
+|---|---|---|
+| `fast`, p50 in s | 0.948, 0.952, 0.909 | 0.859, 0.967, 0.988 |
+| `decode_8`, pass p50 in ms | 66.6, 60.8, 55.4 | 66.2, 58.3, 66.5 |
+| `decode_16` | 190.7, 183.8, 164.7 | 192.1, 183.4, 230.5 |
+| `reference`, p50 in s | 1.120, 1.048, 0.958 | 1.129, 0.991, 1.633 |
+
+## Version 0.4.0 against 0.3.0
+
+| Case | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `decode/small --steps 1160`, step p50 | 81-95 ms | 81-88 ms |
+| `fault/reference/kill_hot/combine`, the step with the kill; the next one | 1.79 s; 1.43-1.46 s | 2.06-2.07 s; 1.56-1.58 s |
+| `fault/reference/slow_hot_link/dispatch`, the highest load ratio; the step after the fault | 1.14-1.31; 1.80-1.81 s | 0.95-0.96; 1.90-1.93 s |
+| `balanced`, step | 0.66-0.94 s | 0.83-0.93 s |
+| `reference --rebalance-slots 512`, steps 10 to 21 | 0.69-0.89 s | 1.05-1.09 s |
