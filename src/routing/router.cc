@@ -195,8 +195,9 @@ class TreeRouter final : public Router {
     const bool allows_waves = control_bytes >= min_control_bytes ||
                               mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
     // Pipelined short steps are not held, since the root would run all their solvers at once.
+    // A short step gets no feedback, so only its hold gives a new layer prices.
     const bool is_held = limits_link_load && layer.holds_next_step &&
-                         (surcharges || context_.is_latest_step_skewed) &&
+                         (surcharges || !is_paced || context_.is_latest_step_skewed) &&
                          (is_paced || (allows_waves && !surcharges && !HasOtherActiveStep(id)));
     // Only a paced step is certain to get a last wave that decides this again.
     if (is_held && !is_paced) layer.holds_next_step = false;
