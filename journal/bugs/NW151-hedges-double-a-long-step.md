@@ -17,7 +17,9 @@ Hedges are routed without prices, so the busiest link grew more than the total.
 ## Fix
 
 A step whose links need at least 100 ms plus 100 latencies has no hedges. Its new tokens still avoid the suspects, and those in flight wait for an answer or for the epoch.
-In six simultaneous pairs of runs, the largest ratio was 1.16 with the fix and 2.96 without it. A shorter step can still be hedged almost whole.
+In six simultaneous pairs of runs, the largest ratio was 1.16 with the fix and 2.96 without it. A shorter step can still be hedged almost whole. In ten simultaneous pairs of runs, the largest ratio was 1.2001 with this change and 4.74 without.
+
+A probe's timeout is now also a whole recent step, without the earlier limit of 200 ms, so that a long step has few false reports. That change has no test of its own.
 
 ## Test
 
