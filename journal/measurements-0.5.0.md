@@ -2,6 +2,21 @@
 
 `scripts/measure short` on 32 idle AMD EPYC vCPUs without AVX-512, alternately with commit 4bc7132, three times each. Every token was verified. Cells are the three runs in order.
 
+## Without hedges in long steps (commit 70ad265c)
+
+| Case | 0.4.0 | 70ad265c |
+|---|---|---|
+| `fast`, p50 in s | 0.848, 0.793, 0.870 | 0.376, 0.440, 0.439 |
+| `fast_client` | 1.064, 1.056, 1.014 | 0.655, 0.702, 0.688 |
+| `ring_10gbit`, p99 over the busiest link | 6.00, 6.77, 6.70 | 2.97, 3.23, 3.21 |
+| `decode_8`, pass p50 in ms | 63.3, 63.0, 61.0 | 52.9, 57.8, 60.0 |
+| `decode_16` | 178.4, 185.2, 177.3 | 164.1, 168.9, 170.2 |
+| `reference`, p50 in s | 0.950, 0.976, 0.942 | 0.991, 0.917, 0.993 |
+| The same, p99 | 1.184, 1.195, 1.182 | 1.184, 1.175, 1.221 |
+| `rebalanced`, p50 | 1.090, 1.043, 1.139 | 0.792, 0.743, 0.844 |
+| `pause`, longest step in ms | 737, 708, 734 | 26, 25, 25 |
+| `cut_link` | 706, 707, 737 | 23, 24, 25 |
+
 ## After the data threads, hedging and the new hold rule (commit f3506dfc)
 
 | Case | 0.4.0 | f3506dfc |

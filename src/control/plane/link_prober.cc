@@ -93,9 +93,7 @@ Duration LinkProber::UpdateSharedDelay() {
   return delay;
 }
 
-Duration LinkProber::GetStepTime() const {
-  return std::ranges::min(step_intervals_);
-}
+Duration LinkProber::GetStepTime() const { return std::ranges::min(step_intervals_); }
 
 Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
   const ClusterConfig& config = state_.config;
