@@ -61,9 +61,8 @@ struct Wave {
   Bytes surcharges;
   Bytes layer_surcharges;
   bool holds_next_step = false;  // In the last wave: the layer's next step waits for its prices.
-  bool is_skewed = false;  // In the last wave: the router can keep the load promise on this demand.
   HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
-                 holds_next_step, is_skewed)
+                 holds_next_step)
 };
 
 // What has happened in a subtree since its last report.
