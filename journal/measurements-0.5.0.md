@@ -38,7 +38,7 @@ These ran only on f3506dfc:
 
 | Case | Three runs |
 |---|---|
-| `speed/balanced`, p50 in s, with a [since deleted](routing-replicas.md) exception for first steps | 0.739, 0.754, 0.827 |
+| `speed/balanced`, p50 in s | 0.739, 0.754, 0.827 |
 | `pause_root_after_neighbor_2500`, longest step in ms | 696, 666, 708 |
 | `pause_etcd_leader`, added delay in ms | 149, 206, 191 |
 | `worker_pauses_300`, longest step in ms; slowdown | 39, 48, 43; 1.09, 1.07, 1.07 |

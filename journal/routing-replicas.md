@@ -42,8 +42,8 @@ The bound is a moving average over a layer's steps. Without that, one step of `s
 would wait for the root's decision. The cost: a skewed layer's first step is not held if it follows a step that is not skewed. It is still stretched.
 
 **That was wrong for short steps,** which are never stretched and rarely get waves. In `plan` on 4x4x4 with two layers, the second layer never got prices: its load ratio stayed at 4.7-5.2, against 1.5-2.0 before.
-`test_placement_from_trace_beats_balanced_on_unseen_steps` found it. Holding only short steps gave 2.1 in the first step, and still failed that test. So the exception is deleted: sources await the root's decision in each layer's first step,
-which gives 1.5. The figures for `balanced` below include the exception; its first pass is slower without it, by an unmeasured amount.
+`test_placement_from_trace_beats_balanced_on_unseen_steps` found it. Holding only short steps gave 2.1 in the first step, and still failed that test. Deleting the exception gave 1.5, but `balanced` then waited for the root in each first step (0.36 s of sending instead of 0.27).
+So the exception now needs the previous step's *mean link* to rule out the promise, not only its solver's bound. That gives 1.5, and leaves `balanced` unheld.
 
 **Other steps last 2 round trips.** No clock of CPU time is needed, since a wave waits in the same queues as the tokens. On saturated CPUs a round trip
 takes 0.22-0.29 s, which gives about 75% of the CPU time above. In `simulate` it takes 0.04 s, and the rule does nothing.

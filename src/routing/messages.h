@@ -61,8 +61,9 @@ struct Wave {
   Bytes surcharges;
   Bytes layer_surcharges;
   bool holds_next_step = false;  // In the last wave: the layer's next step waits for its prices.
+  bool is_skewed = false;        // In the last wave: the mean link allows the load promise.
   HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
-                 holds_next_step)
+                 holds_next_step, is_skewed)
 };
 
 // What has happened in a subtree since its last report.

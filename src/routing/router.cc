@@ -91,6 +91,7 @@ class TreeRouter final : public Router {
       if (moved_share == 0 && levels.placement == previous) levels.placement = context_.placement;
       if (moved_share <= kMaxMovedShare) continue;
       layers_[layer] = {};
+      context_.is_latest_step_skewed = true;
       for (auto& [id, step] : steps_) step.has_old_placement |= step.request.layer == layer;
     }
   }
@@ -194,7 +195,9 @@ class TreeRouter final : public Router {
     const bool allows_waves = control_bytes >= min_control_bytes ||
                               mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
     // Pipelined short steps are not held, since the root would run all their solvers at once.
+    // A short step gets no feedback, so only its hold gives a new layer prices.
     const bool is_held = limits_link_load && layer.holds_next_step &&
+                         (surcharges || !is_paced || context_.is_latest_step_skewed) &&
                          (is_paced || (allows_waves && !surcharges && !HasOtherActiveStep(id)));
     // Only a paced step is certain to get a last wave that decides this again.
     if (is_held && !is_paced) layer.holds_next_step = false;
@@ -442,6 +445,7 @@ class TreeRouter final : public Router {
     } else if (!wave.layer_surcharges.empty()) {
       layer.surcharges = std::make_shared<const Bytes>(wave.layer_surcharges);
       layer.holds_next_step = wave.holds_next_step;
+      context_.is_latest_step_skewed = wave.is_skewed;
       if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);
       latest_layer_ = wave.layer;
     }

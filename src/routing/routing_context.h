@@ -33,6 +33,8 @@ struct RoutingContext {
   const RoutingOptions options;
   std::shared_ptr<const LinkGraph> graph;  // Of the latest view.
   std::shared_ptr<const Placement> placement;
+  // As in the latest last wave of any layer. A layer without prices is assumed to be alike.
+  bool is_latest_step_skewed = true;
   RecordSizes sizes;
   RouteBuilder builder;
   SplitMix random;

@@ -187,7 +187,8 @@ void StepController::ClassifyDemand() {
                     !demand_.IsSimilarTo(levels_.demand);
   // Until the solver has its bound, the latest comparable step decides.
   bound_ratio_ = std::max(mean_load_ratio_, has_new_demand_ ? 0 : levels_.bound_ratio);
-  is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio;
+  is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio &&
+               (!levels_.phase.empty() || context_.is_latest_step_skewed || request_.is_held);
   if (request_.is_optional) return;
   is_paced_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) >=
               kMinGuidedSeconds;
@@ -441,6 +442,7 @@ void StepController::StoreLevels(Wave& wave) {
   const double max_load_ratio = has_late_feedback && mean_load_ratio_ > kMaxUncorrectedMeanRatio
                                     ? kMaxUncorrectedLoadRatio
                                     : kMaxUnheldLoadRatio;
+  wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
   wave.holds_next_step = is_skewed_ && is_paced_ &&
                          ((has_late_feedback && has_new_demand_) || load_ratio > max_load_ratio);
   levels_ = {objectives_->phase.GetLevels(),

@@ -93,7 +93,7 @@ class StepController {
   bool is_sending_finished_ = false;
   bool is_paced_ = false;        // By the demand of all sources, it is long enough for feedback.
   bool is_held_ = false;         // The sources wait for the first wave with a schedule.
-  bool is_skewed_ = false;       // The router can keep the load promise on this demand.
+  bool is_skewed_ = false;       // As in Wave.
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
   double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
