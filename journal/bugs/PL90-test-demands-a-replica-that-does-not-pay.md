@@ -23,6 +23,9 @@ Half of the tokens picked the hot expert, and the budget was 24 slots for 12 exp
 The difference is 2%. A change must gain 1-3%, depending on its moves, and a search that no shift has prompted must gain 6% ([rebalancing](../rebalancing.md)). So either count is a correct final state, and the sampled tokens decide.
 The file's other tests have 27 slots, where 4 replicas leave another expert a third one, which is cheap to take.
 
+That guess was wrong after a shift: `test_each_layer_replicates_its_own_hot_expert_within_the_budget` timed out once on its third hot expert. In 14 runs each, version 0.4.0 and the current code
+both waited for the scheduled search in 6 and 5. Its last shift now has the same demand as below, and reached 7 replicas within 4 steps in 60 of 60 runs.
+
 ## Fix
 
 The rebalancer is unchanged: lower thresholds would move experts for noise. In the test, all tokens now pick the hot expert, the hot expert changes a second time under the new root, and each must reach 7 replicas.

@@ -95,7 +95,8 @@ def test_each_layer_replicates_its_own_hot_expert_within_the_budget():
         serve_until_replicated(client, hot_expert=3, layer=0)
         assert len(list_hosts(client, 3, layer=1)) == 1
         serve_until_replicated(client, hot_expert=7, layer=1)
-        serve_until_replicated(client, hot_expert=5, layer=0)
+        # After a shift, only this demand forces its replicas; see the next test.
+        serve_until_replicated(client, hot_expert=5, layer=0, replica_count=7, hot_stride=1)
         assert len(list_hosts(client, 3, layer=0)) < 5
         assert np.shape(client.get_placement()) == (2, MACHINE_COUNT)
 
