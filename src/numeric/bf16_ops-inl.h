@@ -15,17 +15,35 @@ namespace hulmesh::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// A vector never spans two blocks of an encoded sum.
-inline constexpr int kMaxLaneCount = 16;
+// A vector never spans two tiles of an encoded sum, and only AVX-512 has over 8 lanes.
+inline constexpr int kMaxLaneCount = HWY_ARCH_X86 ? 16 : 8;
 inline constexpr hn::CappedTag<float, kMaxLaneCount> kFloatTag;
 inline constexpr hn::CappedTag<std::int32_t, kMaxLaneCount> kIntTag;
 inline constexpr hn::CappedTag<std::uint32_t, kMaxLaneCount> kWordTag;
-inline constexpr hn::Rebind<std::uint16_t, decltype(kWordTag)> kBf16Tag;
+inline constexpr hn::Rebind<std::uint16_t, decltype(kWordTag)> kHalfWordTag;
+inline constexpr hn::Rebind<std::uint8_t, decltype(kWordTag)> kByteTag;
 using Floats = hn::Vec<decltype(kFloatTag)>;
 using Ints = hn::Vec<decltype(kIntTag)>;
 using Words = hn::Vec<decltype(kWordTag)>;
 
 HWY_INLINE int GetLaneCount() { return static_cast<int>(hn::Lanes(kWordTag)); }
+
+HWY_INLINE Words SetWords(std::uint32_t value) { return hn::Set(kWordTag, value); }
+HWY_INLINE Ints SetInts(std::int32_t value) { return hn::Set(kIntTag, value); }
+
+// These three keep the bits.
+template <typename Vector>
+HWY_INLINE Words ToWords(Vector vector) {
+  return hn::BitCast(kWordTag, vector);
+}
+template <typename Vector>
+HWY_INLINE Ints ToInts(Vector vector) {
+  return hn::BitCast(kIntTag, vector);
+}
+template <typename Vector>
+HWY_INLINE Floats ToFloats(Vector vector) {
+  return hn::BitCast(kFloatTag, vector);
+}
 
 HWY_INLINE Words LoadWords(const std::uint8_t* address) {
   return hn::LoadU(kWordTag, reinterpret_cast<const std::uint32_t*>(address));
@@ -34,6 +52,31 @@ HWY_INLINE Words LoadWords(const std::uint8_t* address) {
 HWY_INLINE void StoreWords(Words words, std::uint8_t* address) {
   hn::StoreU(words, kWordTag, reinterpret_cast<std::uint32_t*>(address));
 }
+
+// A word of a BF16 row holds two values.
+HWY_INLINE Floats GetEvenValues(Words pairs) { return ToFloats(hn::ShiftLeft<16>(pairs)); }
+HWY_INLINE Floats GetOddValues(Words pairs) {
+  return ToFloats(hn::And(pairs, SetWords(0xFFFF0000)));
+}
+
+// Operations on each unsigned 16-bit half of a word.
+#if HWY_TARGET == HWY_SCALAR
+HWY_INLINE Words MaxHalves(Words left, Words right) {
+  return SetWords((std::max(left.raw, right.raw) & 0xFFFF0000) |
+                  std::max(left.raw & 0xFFFF, right.raw & 0xFFFF));
+}
+HWY_INLINE Words NegateHalves(Words words) {
+  return SetWords(-(words.raw & 0xFFFF0000) | (-words.raw & 0xFFFF));
+}
+#else
+inline constexpr hn::Repartition<std::uint16_t, decltype(kWordTag)> kHalvesTag;
+HWY_INLINE Words MaxHalves(Words left, Words right) {
+  return ToWords(hn::Max(hn::BitCast(kHalvesTag, left), hn::BitCast(kHalvesTag, right)));
+}
+HWY_INLINE Words NegateHalves(Words words) {
+  return ToWords(hn::Sub(hn::Zero(kHalvesTag), hn::BitCast(kHalvesTag, words)));
+}
+#endif
 
 // Returns words whose upper halves are `values` rounded to BF16. Requires that no value is NaN.
 HWY_INLINE Words RoundToUpperHalves(Floats values) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "numeric/partial_sum.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "numeric/builtin_expert.cc"
@@ -18,6 +19,7 @@ namespace hulmesh::HWY_NAMESPACE {
 namespace {
 
 constexpr std::uint32_t kCounterStride = 0x9E3779B9;
+constexpr float kNoiseUnit = 0x1p-31F;
 
 // A bijection, so a change of one word always changes the sum of the mixed words.
 HWY_INLINE Words MixWords(Words words) {
@@ -57,22 +59,21 @@ std::uint32_t HashRow(ByteView row) {
 // Returns the largest magnitude among sign-magnitude values of type `Bits`. NaN is the largest.
 template <typename Bits>
 Bits FindLargestMagnitudeBits(ByteView bytes) {
-  constexpr int kBitCount = 8 * sizeof(Bits);
-  const std::size_t vector_bytes = std::size_t{4} * GetLaneCount();
-  Words largest = hn::Zero(kWordTag);
-  const auto include_words = [&](Words words) HWY_ATTR {
-    // Moves each value to the top of the word, without its sign.
-    Words shifted = hn::ShiftLeft<1>(words);
-    if constexpr (kBitCount <= 16) shifted = hn::Max(shifted, hn::ShiftLeft<16>(shifted));
-    if constexpr (kBitCount == 8)
-      shifted = hn::Max(hn::Max(shifted, hn::ShiftLeft<9>(words)), hn::ShiftLeft<25>(words));
-    largest = hn::Max(largest, shifted);
-  };
+  constexpr Bits kMagnitudeMask = std::numeric_limits<Bits>::max() / 2;
+  const hn::ScalableTag<Bits> tag;
+  const std::size_t vector_bytes = sizeof(Bits) * hn::Lanes(tag);
+  auto largest = hn::Zero(tag);
   for (; bytes.size() >= vector_bytes; bytes = bytes.subspan(vector_bytes)) {
-    include_words(LoadWords(bytes.data()));
+    const auto values = hn::LoadU(tag, reinterpret_cast<const Bits*>(bytes.data()));
+    largest = hn::Max(largest, hn::And(values, hn::Set(tag, kMagnitudeMask)));
   }
-  if (!bytes.empty()) include_words(LoadPartialWords(bytes));
-  return static_cast<Bits>(hn::GetLane(hn::MaxOfLanes(kWordTag, largest)) >> (33 - kBitCount));
+  std::array<Bits, hn::MaxLanes(tag)> lanes{};
+  hn::StoreU(largest, tag, lanes.data());
+  Bits result = std::ranges::max(lanes);
+  for (; !bytes.empty(); bytes = bytes.subspan(sizeof(Bits))) {
+    result = std::max<Bits>(result, LoadUnaligned<Bits>(bytes.data()) & kMagnitudeMask);
+  }
+  return result;
 }
 
 // For FP8, returns the largest code times the largest scale.
@@ -84,58 +85,65 @@ float FindLargestMagnitude(DispatchDtype dtype, ByteView row, int hidden_size) {
          std::bit_cast<float>(FindLargestMagnitudeBits<std::uint32_t>(row.subspan(hidden_size)));
 }
 
-// Returns a factor in [0.5, 2), roughly log-uniform, from the upper 24 bits of `key`.
-float MakeGain(std::uint64_t key) {
-  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(0.5F) +
-                              static_cast<std::uint32_t>(key >> 40U));
-}
-
-// Adds four uniform values. The result is in (-1, 1) with standard deviation 0.29. Its resolution
-// of 2^-31 matters: values close to zero decide the size of a partial sum.
+// Adds four uniform values. The result is in (-2^31, 2^31) with standard deviation 0.29 * 2^31. Its
+// resolution matters: values close to zero decide the size of a partial sum.
 HWY_INLINE Floats MakeGaussianNoise(Words counters) {
-  const Ints bits = hn::BitCast(kIntTag, MixWords(counters));
+  const Ints bits = ToInts(MixWords(counters));
   const Ints first = hn::Add(hn::ShiftRight<2>(bits), hn::ShiftRight<2>(hn::ShiftLeft<8>(bits)));
   const Ints second = hn::Add(hn::ShiftRight<2>(hn::ShiftLeft<16>(bits)),
                               hn::ShiftRight<2>(hn::ShiftLeft<24>(bits)));
-  return hn::Mul(hn::ConvertTo(kFloatTag, hn::Add(first, second)), hn::Set(kFloatTag, 0x1p-31F));
+  return hn::ConvertTo(kFloatTag, hn::Add(first, second));
 }
 
-void WriteNoise(std::uint32_t seed, float scale, std::span<std::uint8_t> output) {
-  const Floats scales = hn::Set(kFloatTag, scale);
+// `convert` returns words with the BF16 values for a vector of noise in their upper halves.
+template <typename Converter>
+HWY_INLINE void WriteNoise(std::uint32_t seed, int hidden_size, std::uint8_t* output,
+                           Converter convert) {
   const std::size_t vector_bytes = std::size_t{4} * GetLaneCount();
-  Words counters = hn::Add(MakeCounters(2 * kCounterStride), hn::Set(kWordTag, seed));
-  const auto generate_pairs = [&]() HWY_ATTR {
+  Words counters = hn::Add(MakeCounters(2 * kCounterStride), SetWords(seed));
+  const auto generate_pairs = [&]() HWY_ATTR __attribute__((always_inline)) {
     const Floats even = MakeGaussianNoise(counters);
-    const Floats odd = MakeGaussianNoise(hn::Add(counters, hn::Set(kWordTag, kCounterStride)));
-    counters = hn::Add(counters, hn::Set(kWordTag, 2 * kCounterStride * GetLaneCount()));
-    return InterleaveUpperHalves(RoundToUpperHalves(hn::Mul(even, scales)),
-                                 RoundToUpperHalves(hn::Mul(odd, scales)));
+    const Floats odd = MakeGaussianNoise(hn::Add(counters, SetWords(kCounterStride)));
+    counters = hn::Add(counters, SetWords(2 * kCounterStride * GetLaneCount()));
+    return InterleaveUpperHalves(convert(even), convert(odd));
   };
-  for (; output.size() >= vector_bytes; output = output.subspan(vector_bytes)) {
-    StoreWords(generate_pairs(), output.data());
+  std::size_t remaining_bytes = std::size_t{2} * hidden_size;
+  for (; remaining_bytes >= vector_bytes; remaining_bytes -= vector_bytes, output += vector_bytes) {
+    StoreWords(generate_pairs(), output);
   }
-  if (output.empty()) return;
+  if (remaining_bytes == 0) return;
   std::array<std::uint8_t, std::size_t{4} * kMaxLaneCount> padded{};
   StoreWords(generate_pairs(), padded.data());
-  std::memcpy(output.data(), padded.data(), output.size());
+  std::memcpy(output, padded.data(), remaining_bytes);
 }
 
-void RunBuiltinExpert(int layer, int expert, DispatchDtype dtype, const std::uint8_t* row,
-                      int hidden_size, std::uint8_t* output) {
+void WriteOutput(std::uint32_t seed, float scale, int hidden_size, std::uint8_t* output) {
+  WriteNoise(seed, hidden_size, output, [&](Floats noise) HWY_ATTR {
+    const Floats values =
+        hn::Mul(hn::Mul(noise, hn::Set(kFloatTag, kNoiseUnit)), hn::Set(kFloatTag, scale));
+    return std::isfinite(scale) ? RoundToUpperHalves(values) : SetWords(kCanonicalNan << 16U);
+  });
+}
+
+// Veltkamp's splitting rounds to nearest even, unless it overflows or `values` are subnormal.
+HWY_INLINE Floats RoundModerateValues(Floats values) {
+  const Floats scaled = hn::Mul(values, hn::Set(kFloatTag, 0x1p16F + 1));
+  return hn::Sub(scaled, hn::Sub(scaled, values));
+}
+
+// Requires IsModerate of `scale` and `weight`.
+void WriteTerm(std::uint32_t seed, float scale, float weight, int hidden_size, std::uint8_t* term) {
+  const Floats scales = hn::Set(kFloatTag, scale * kNoiseUnit);
+  const Floats weights = hn::Set(kFloatTag, weight);
+  WriteNoise(seed, hidden_size, term, [&](Floats noise) HWY_ATTR {
+    const Floats outputs = RoundModerateValues(hn::Mul(noise, scales));
+    return ToWords(RoundModerateValues(hn::Mul(outputs, weights)));
+  });
+}
+
+RowSummary SummarizeRow(DispatchDtype dtype, const std::uint8_t* row, int hidden_size) {
   const ByteView row_bytes(row, GetDispatchRowBytes(dtype, hidden_size));
-  const std::uint64_t expert_key =
-      MixBits(static_cast<std::uint64_t>(layer) * kMaxExpertCount + expert + 1);
-  const std::uint64_t token_key = MixBits(expert_key + HashRow(row_bytes));
-  const float scale = FindLargestMagnitude(dtype, row_bytes, hidden_size) *
-                      (MakeGain(expert_key) * MakeGain(token_key));
-  const std::size_t output_bytes = std::size_t{2} * hidden_size;
-  if (std::isfinite(scale)) {
-    WriteNoise(static_cast<std::uint32_t>(token_key), scale, {output, output_bytes});
-    return;
-  }
-  for (std::size_t offset = 0; offset < output_bytes; offset += 2) {
-    StoreUnaligned(output + offset, kCanonicalNan);
-  }
+  return {HashRow(row_bytes), FindLargestMagnitude(dtype, row_bytes, hidden_size)};
 }
 
 }  // namespace
@@ -144,12 +152,57 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace hulmesh {
+namespace {
 
-HWY_EXPORT(RunBuiltinExpert);
+// Returns a factor in [0.5, 2), roughly log-uniform, from the upper 24 bits of `key`.
+float MakeGain(std::uint64_t key) {
+  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(0.5F) +
+                              static_cast<std::uint32_t>(key >> 40U));
+}
+
+struct Noise {
+  Noise(int layer, int expert, const RowSummary& row) {
+    const std::uint64_t expert_key =
+        MixBits(static_cast<std::uint64_t>(layer) * kMaxExpertCount + expert + 1);
+    const std::uint64_t token_key = MixBits(expert_key + row.hash);
+    seed = static_cast<std::uint32_t>(token_key);
+    scale = row.largest_magnitude * (MakeGain(expert_key) * MakeGain(token_key));
+  }
+
+  std::uint32_t seed;
+  float scale;
+};
+
+// The product of two such factors and nonzero noise is a normal float32, also times 2^17.
+bool IsModerate(float factor) {
+  return std::fabs(factor) > 0x1p-45F && std::fabs(factor) < 0x1p45F;
+}
+
+}  // namespace
+
+HWY_EXPORT(SummarizeRow);
+HWY_EXPORT(WriteOutput);
+HWY_EXPORT(WriteTerm);
+
+RowSummary SummarizeRow(DispatchDtype dtype, const std::uint8_t* row, int hidden_size) {
+  return HWY_DYNAMIC_DISPATCH(SummarizeRow)(dtype, row, hidden_size);
+}
 
 void RunBuiltinExpert(int layer, int expert, DispatchDtype dtype, const std::uint8_t* row,
                       int hidden_size, std::uint8_t* output) {
-  HWY_DYNAMIC_DISPATCH(RunBuiltinExpert)(layer, expert, dtype, row, hidden_size, output);
+  const Noise noise(layer, expert, SummarizeRow(dtype, row, hidden_size));
+  HWY_DYNAMIC_DISPATCH(WriteOutput)(noise.seed, noise.scale, hidden_size, output);
+}
+
+void ComputeBuiltinTerm(int layer, int expert, float weight, const RowSummary& row, int hidden_size,
+                        std::uint8_t* term) {
+  const Noise noise(layer, expert, row);
+  if (IsModerate(noise.scale) && IsModerate(weight)) {
+    HWY_DYNAMIC_DISPATCH(WriteTerm)(noise.seed, noise.scale, weight, hidden_size, term);
+    return;
+  }
+  HWY_DYNAMIC_DISPATCH(WriteOutput)(noise.seed, noise.scale, hidden_size, term);
+  ComputeTerm(weight, term, hidden_size, term);
 }
 
 }  // namespace hulmesh

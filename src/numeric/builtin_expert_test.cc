@@ -34,6 +34,25 @@ TEST_P(BuiltinExpertTest, ReturnsSameBitsAsBestTarget) {
   }
 }
 
+TEST_P(BuiltinExpertTest, ComputesSameTermInOnePassAsInTwo) {
+  constexpr int kHiddenSize = 4099;
+  Bytes expected(std::size_t{2} * kHiddenSize);
+  Bytes term = expected;
+  // The weight 1.5 causes many ties.
+  for (const float weight : {1.5F, -0.3F, 0.0F, 0x1.1p-45F, 0x1.Fp44F, 1e-30F, 3e38F, NAN}) {
+    for (int exponent = -140; exponent <= 128; ++exponent) {
+      Bytes values(expected.size());
+      StoreUnaligned(values.data(), RoundFloatToBf16(std::ldexp(1.3F, exponent)));
+      RunBuiltinExpert(2, 7, DispatchDtype::kBf16, values.data(), kHiddenSize, expected.data());
+      ComputeTerm(weight, expected.data(), kHiddenSize, expected.data());
+      ComputeBuiltinTerm(2, 7, weight,
+                         SummarizeRow(DispatchDtype::kBf16, values.data(), kHiddenSize),
+                         kHiddenSize, term.data());
+      ASSERT_TRUE(term == expected) << "weight=" << weight << " exponent=" << exponent;
+    }
+  }
+}
+
 TEST_P(BuiltinExpertTest, DependsOnLayerExpertAndEveryInputByte) {
   constexpr int kHiddenSize = 131;
   std::mt19937_64 random(1);

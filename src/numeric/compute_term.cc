@@ -10,8 +10,8 @@ HWY_BEFORE_NAMESPACE();
 namespace hulmesh::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE Words MultiplyAndRound(Words float_bits, Floats weights) {
-  const Floats products = hn::Mul(hn::BitCast(kFloatTag, float_bits), weights);
+HWY_INLINE Words MultiplyAndRound(Floats values, Floats weights) {
+  const Floats products = hn::Mul(values, weights);
   return hn::IfThenElse(hn::RebindMask(kWordTag, hn::IsNaN(products)),
                         hn::Set(kWordTag, std::uint32_t{kCanonicalNan} << 16U),
                         RoundToUpperHalves(products));
@@ -25,8 +25,8 @@ void ComputeTerm(float weight, const std::uint8_t* expert_output, int hidden_siz
   std::size_t offset = 0;
   for (; offset + vector_bytes <= row_bytes; offset += vector_bytes) {
     const Words pairs = LoadWords(expert_output + offset);
-    const Words even = MultiplyAndRound(hn::ShiftLeft<16>(pairs), weights);
-    const Words odd = MultiplyAndRound(hn::And(pairs, hn::Set(kWordTag, 0xFFFF0000)), weights);
+    const Words even = MultiplyAndRound(GetEvenValues(pairs), weights);
+    const Words odd = MultiplyAndRound(GetOddValues(pairs), weights);
     StoreWords(InterleaveUpperHalves(even, odd), term + offset);
   }
   for (; offset < row_bytes; offset += 2) {

@@ -3,21 +3,26 @@
 
 #include "numeric/testing/sample_terms.h"
 
-// The first argument of each benchmark is the hidden size. The inputs rotate, so that the branch
-// predictor cannot memorize one row.
+// The inputs rotate, so that the branch predictor cannot memorize one row.
 namespace hulmesh {
 namespace {
 
 constexpr std::size_t kTokenCount = 128;
 
+// Selects the SIMD target, and returns the hidden size.
+int ApplyArguments(const benchmark::State& state) {
+  hwy::DisableTargets(state.range(1) == 0 ? HWY_AVX3 | HWY_AVX3_DL : 0);
+  return static_cast<int>(state.range(0));
+}
+
 void MeasureExpertAndTerm(benchmark::State& state, DispatchDtype dtype) {
-  const int hidden_size = static_cast<int>(state.range(0));
+  const int hidden_size = ApplyArguments(state);
   std::mt19937_64 random(1);
   const Bytes row = MakeGaussianRow(dtype, hidden_size, random);
   Bytes term(std::size_t{2} * hidden_size);
   while (state.KeepRunning()) {
-    RunBuiltinExpert(0, 1, dtype, row.data(), hidden_size, term.data());
-    ComputeTerm(0.3F, term.data(), hidden_size, term.data());
+    ComputeBuiltinTerm(0, 1, 0.3F, SummarizeRow(dtype, row.data(), hidden_size), hidden_size,
+                       term.data());
   }
 }
 
@@ -25,7 +30,7 @@ enum class Operation : std::uint8_t { kMerge, kRound };
 
 // `term_counts` has the number of terms in each input.
 void MeasureSum(benchmark::State& state, Operation operation, const std::vector<int>& term_counts) {
-  const int hidden_size = static_cast<int>(state.range(0));
+  const int hidden_size = ApplyArguments(state);
   std::mt19937_64 random(1);
   std::vector<std::vector<OwnedSum>> tokens(kTokenCount);
   std::vector<std::vector<PartialSumView>> views;
@@ -50,14 +55,8 @@ void MeasureSum(benchmark::State& state, Operation operation, const std::vector<
                                         benchmark::Counter::kAvgIterations};
 }
 
-void MeasureMergeWithoutAvx512(benchmark::State& state) {
-  hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
-  MeasureSum(state, Operation::kMerge, {1, 3});
-  hwy::DisableTargets(0);
-}
-
 void AddHiddenSizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->Arg(1023)->Arg(1024)->Arg(2880)->Arg(7168);
+  benchmark->ArgNames({"hidden", "avx512"})->ArgsProduct({{128, 1023, 1024, 2880, 7168}, {0, 1}});
 }
 
 BENCHMARK_CAPTURE(MeasureExpertAndTerm, fp8, DispatchDtype::kFp8)->Apply(AddHiddenSizes);
@@ -66,7 +65,6 @@ BENCHMARK_CAPTURE(MeasureSum, merge_1_1, Operation::kMerge, {1, 1})->Apply(AddHi
 BENCHMARK_CAPTURE(MeasureSum, merge_1_3, Operation::kMerge, {1, 3})->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureSum, merge_4_4, Operation::kMerge, {4, 4})->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureSum, round_1_3_4, Operation::kRound, {1, 3, 4})->Apply(AddHiddenSizes);
-BENCHMARK(MeasureMergeWithoutAvx512)->Arg(1024);
 
 }  // namespace
 }  // namespace hulmesh

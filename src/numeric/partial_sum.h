@@ -12,7 +12,7 @@
 //
 // A NaN term, or infinities of both signs, gives kCanonicalNan; an exact sum of zero is +0.
 // All functions are thread-safe and accept unaligned buffers. Only ComputeTerm may overwrite an
-// input.
+// input. A function that throws may have written part of its output.
 namespace hulmesh {
 
 // The exact sum of 1 to kMaxTopK terms of `hidden_size` elements, in its wire encoding.

@@ -178,7 +178,7 @@ TEST_P(PartialSumTest, MatchesReferenceForHostileTermsInEveryMergeOrder) {
 TEST_P(PartialSumTest, MatchesReferenceForHostileTermsOnRandomTrees) {
   for (int seed = 0; seed < 1500; ++seed) {
     std::mt19937_64 random(seed);
-    const int hidden_size = 1 + static_cast<int>(random() % 100);
+    const int hidden_size = 1 + static_cast<int>(random() % (seed % 16 == 1 ? 600 : 100));
     const int term_count = 1 + static_cast<int>(random() % (seed % 4 == 0 ? kMaxTopK : 8));
     const std::vector<OwnedSum> terms = MakeHostileTerms(term_count, hidden_size, random);
     ASSERT_EQ(SumAlongRandomTree(terms, hidden_size, random), ComputeReferenceRow(terms))
@@ -201,11 +201,11 @@ TEST_P(PartialSumTest, MatchesReferenceForExpertTermsAtModelSizes) {
 TEST_P(PartialSumTest, EncodesSameBytesAsBestTarget) {
   for (int seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
-    const std::vector<OwnedSum> terms = MakeHostileTerms(3, 83, random);
+    const std::vector<OwnedSum> terms = MakeHostileTerms(3, 339, random);
     hwy::SetSupportedTargetsForTest(0);
-    const OwnedSum expected = MergeOwnedSums(terms, 83);
+    const OwnedSum expected = MergeOwnedSums(terms, 339);
     hwy::SetSupportedTargetsForTest(GetParam());
-    ASSERT_EQ(MergeOwnedSums(terms, 83).bytes, expected.bytes) << "seed=" << seed;
+    ASSERT_EQ(MergeOwnedSums(terms, 339).bytes, expected.bytes) << "seed=" << seed;
   }
 }
 
@@ -262,13 +262,13 @@ TEST_P(PartialSumTest, RejectsTruncatedAndExtendedInputs) {
 
 TEST_P(PartialSumTest, RejectsInvalidHeadersAndExceptions) {
   const auto round_bytes = [](Bytes bytes) { return RoundSums({{std::move(bytes), false}}, 2); };
-  EXPECT_EQ(round_bytes({127, 0, 1, 0, 1, 0}), (Bf16Row{0, kInfinity}));
-  EXPECT_THROW(round_bytes({255, 0}), CorruptData);                          // Row exponent.
-  EXPECT_THROW(round_bytes({127, 1, 0, 0}), CorruptData);                    // Width.
-  EXPECT_THROW(round_bytes({127, 0, 2, 0, 1, 0}), CorruptData);              // Index.
-  EXPECT_THROW(round_bytes({127, 0, 1, 0, 1, 0, 1, 0, 1, 0}), CorruptData);  // Index order.
-  EXPECT_THROW(round_bytes({127, 0, 1, 0, 4, 0}), CorruptData);              // Flags.
-  EXPECT_THROW(round_bytes({127, 0, 1, 0, 40, 1, 1}), CorruptData);          // Byte offset.
+  // An exception is 0, its cell and its value. The tile's exponent and its block's header follow.
+  EXPECT_EQ(round_bytes({0, 16, 1, 0, 127, 0}), (Bf16Row{0, kInfinity}));
+  EXPECT_THROW(round_bytes({37, 0}), CorruptData);                             // Top exponent.
+  EXPECT_THROW(round_bytes({127, 2, 0, 0}), CorruptData);                      // Width.
+  EXPECT_THROW(round_bytes({0, 16, 1, 0, 0, 16, 1, 0, 127, 0}), CorruptData);  // Cell order.
+  EXPECT_THROW(round_bytes({0, 16, 4, 0, 127, 0}), CorruptData);               // Flags.
+  EXPECT_THROW(round_bytes({0, 16, 40, 1, 1, 127, 0}), CorruptData);           // Byte offset.
 }
 
 // A changed payload bit is another valid sum; frame checksums detect those.

@@ -156,9 +156,9 @@ void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
   thread_local Bytes terms;
   terms.resize(std::max(terms.size(), work.slots.size() * config.GetResultRowBytes()));
   std::uint8_t* term = terms.data();
+  const RowSummary row = SummarizeRow(tag.dtype, work.row.data(), config.hidden_size);
   for (const SlotAssignment& slot : work.slots) {
-    RunBuiltinExpert(tag.layer, slot.expert, tag.dtype, work.row.data(), config.hidden_size, term);
-    ComputeTerm(slot.weight, term, config.hidden_size, term);
+    ComputeBuiltinTerm(tag.layer, slot.expert, slot.weight, row, config.hidden_size, term);
     term += config.GetResultRowBytes();
   }
   if (config.expert_row_time == Duration{}) {

@@ -19,7 +19,7 @@ Bytes RoundToRow(std::span<const PartialSumView> inputs, int hidden_size) {
 }
 
 void FuzzPartialSums(FuzzedDataProvider& input) {
-  const int hidden_size = input.ConsumeIntegralInRange(1, 150);
+  const int hidden_size = input.ConsumeIntegralInRange(1, 300);
   std::vector<Bytes> terms(input.ConsumeIntegralInRange(2, 6));
   std::vector<PartialSumView> term_views;
   for (Bytes& term : terms) {
