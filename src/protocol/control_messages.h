@@ -33,6 +33,7 @@ enum class ControlMessageType : std::uint8_t {
   kRouting,  // The node passes it to the router.
   kDemand,   // The node passes it to the collector of statistics.
   kLinkProbe,
+  kLinkStateDigest,
 };
 
 // A token that was sent over `link` in `epoch` or earlier may never be answered.
@@ -81,6 +82,16 @@ struct LinkStates {
   HULMESH_FIELDS(states)
 };
 
+// The first message on a connection. The neighbor answers with the states and the epoch that
+// differ.
+struct LinkStateDigest {
+  static constexpr auto kType = ControlMessageType::kLinkStateDigest;
+  static constexpr int kMachinesPerHash = 16;
+  std::vector<std::uint64_t> state_hashes;
+  std::uint64_t epoch_hash = 0;  // As in EpochAnnouncement.
+  HULMESH_FIELDS(state_hashes, epoch_hash)
+};
+
 // The neighbor answers a request at once.
 struct LinkProbe {
   static constexpr auto kType = ControlMessageType::kLinkProbe;
@@ -88,11 +99,20 @@ struct LinkProbe {
   HULMESH_FIELDS(is_reply)
 };
 
-// Flooded. On each link it precedes all records of its epoch.
+struct MemberChange {
+  MachineId machine = 0;
+  MemberRecord record;
+  HULMESH_FIELDS(machine, record)
+};
+
+// Flooded. On each link it precedes all records of its epoch. A neighbor that has the previous
+// epoch gets a delta: a record without machines, and their changes.
 struct EpochAnnouncement {
   static constexpr auto kType = ControlMessageType::kEpochAnnouncement;
   EpochRecord record;
-  HULMESH_FIELDS(record)
+  std::vector<MemberChange> changes;
+  std::uint64_t hash = 0;  // Of the whole encoded record.
+  HULMESH_FIELDS(record, changes, hash)
 };
 
 // From a child to its parent at the start of an epoch: send the log from `position` on.

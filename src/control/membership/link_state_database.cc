@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "base/hash.h"
+
 namespace hulmesh {
 
 LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
@@ -124,8 +126,27 @@ void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> sourc
   }
 }
 
-void LinkStateDatabase::HandleLinkUp(Port port) {
-  updated_machines_[port] = MachineSet::MakeFull(topology_.GetMachineCount());
+std::vector<std::uint64_t> LinkStateDatabase::ComputeHashes() const {
+  constexpr int kGroupSize = LinkStateDigest::kMachinesPerHash;
+  std::vector<std::uint64_t> hashes((states_.size() + kGroupSize - 1) / kGroupSize);
+  for (const LinkState& state : states_) {
+    if (state.version == 0) continue;
+    std::uint64_t& hash = hashes[state.machine / kGroupSize];
+    for (const std::uint64_t value : {state.incarnation, state.version, state.host.generation})
+      hash = MixBits(hash ^ value);
+  }
+  return hashes;
+}
+
+void LinkStateDatabase::QueueDifferences(Port port,
+                                         std::span<const std::uint64_t> neighbor_hashes) {
+  const std::vector<std::uint64_t> hashes = ComputeHashes();
+  updated_machines_[port] = {};
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const std::size_t group = machine / LinkStateDigest::kMachinesPerHash;
+    if (group >= neighbor_hashes.size() || hashes[group] != neighbor_hashes[group])
+      updated_machines_[port].Insert(machine);
+  }
 }
 
 LinkStates LinkStateDatabase::TakeUpdates(Port port) {

@@ -31,8 +31,10 @@ class LinkStateDatabase {
   // Takes a state from the neighbor behind `port`, unless its host has been replaced. Returns true
   // if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
-  // A new connection gets all states.
-  void HandleLinkUp(Port port);
+  // Returns LinkStateDigest::state_hashes.
+  [[nodiscard]] std::vector<std::uint64_t> ComputeHashes() const;
+  // Queues for `port` the states whose hashes differ from the neighbor's, or that it has none for.
+  void QueueDifferences(Port port, std::span<const std::uint64_t> neighbor_hashes);
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 

@@ -123,7 +123,9 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
     case LinkProbe::kType:
       return flooder_.HandleProbe(port, Decode<LinkProbe>(body));
     case EpochAnnouncement::kType:
-      return HandleAnnouncement(port, Decode<EpochAnnouncement>(body).record);
+      return HandleAnnouncement(port, Decode<EpochAnnouncement>(body));
+    case LinkStateDigest::kType:
+      return flooder_.HandleDigest(port, Decode<LinkStateDigest>(body));
     case LogSubscription::kType:
       return follower_.HandleSubscription(port, Decode<LogSubscription>(body));
     case LogBatchMessage::kType:
@@ -150,18 +152,19 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
 }
 
 // A node of a removed cluster can have the same link key. Only etcd says which cluster is current.
-void ControlPlane::HandleAnnouncement(Port port, const EpochRecord& record) {
+void ControlPlane::HandleAnnouncement(Port port, EpochAnnouncement announcement) {
   const ClusterId cluster_id =
       state_.cluster_id != 0 ? state_.cluster_id : follower_.GetCheckpoint().cluster;
-  // An epoch that admits this process was recorded after its start, and so in the current etcd.
-  if (cluster_id == 0 && !IsAdmitted(state_, record)) return leadership_.HandleObsoleteEpoch();
-  if (cluster_id != 0 && cluster_id != record.cluster_id) {
+  if (cluster_id != 0 && cluster_id != announcement.record.cluster_id) {
     leadership_.HandleObsoleteEpoch();
     throw CorruptData(fmt::format("the neighbor has cluster id={:016x}, and this machine {:016x}",
-                                  record.cluster_id, cluster_id));
+                                  announcement.record.cluster_id, cluster_id));
   }
-  flooder_.RecordNeighborEpoch(port, record.epoch);
-  AdoptEpoch(record);
+  const EpochRecord* record = flooder_.HandleAnnouncement(port, std::move(announcement));
+  if (record == nullptr) return;
+  // An epoch that admits this process was recorded after its start, and so in the current etcd.
+  if (cluster_id == 0 && !IsAdmitted(state_, *record)) return leadership_.HandleObsoleteEpoch();
+  AdoptEpoch(*record);
 }
 
 void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& request) {
@@ -212,7 +215,7 @@ void ControlPlane::HandleStoreResponse(const StoreResponse& response) {
   status_.HandleStoreResponse(response, now_);
 }
 
-void ControlPlane::AdoptEpoch(const EpochRecord& record) {
+void ControlPlane::AdoptEpoch(EpochRecord record) {
   if (record.epoch <= state_.record.epoch) return;
   const Checkpoint& seen = follower_.GetCheckpoint();
   CheckClusterId(seen, record.cluster_id);
@@ -233,9 +236,10 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   status_.HandleEpochEnd();
   telemetry_.HandleEpochEnd();
 
-  InstallEpoch(record, tree);
+  const EpochRecord previous_record = std::exchange(state_.record, std::move(record));
+  InstallEpoch(tree);
   status_.RecordSuspects(now_);
-  flooder_.HandleEpochBegin();
+  flooder_.HandleEpochBegin(previous_record);
   flooder_.Flood();
   leadership_.HandleEpochBegin();
   host_.HandleEpochBegin();
@@ -243,9 +247,9 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   forwarder_.HandleEpochBegin();
 }
 
-void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree) {
+void ControlPlane::InstallEpoch(const PathTree& tree) {
+  const EpochRecord& record = state_.record;
   state_.cluster_id = record.cluster_id;
-  state_.record = record;
   state_.view = state_.link_states.MakeView(record);
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
   state_.busy_workers = state_.link_states.FindBusyWorkers(state_.view.members);

@@ -75,7 +75,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   }
 
  private:
-  void AdoptEpoch(const EpochRecord& record) override;
+  void AdoptEpoch(EpochRecord record) override;
   [[nodiscard]] std::vector<LogEntry> CollectEntries() override;
   void Log(LogLevel level, std::string_view message) override { host_.Log(level, message); }
 
@@ -83,11 +83,11 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
 
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
-  void HandleAnnouncement(Port port, const EpochRecord& record);
+  void HandleAnnouncement(Port port, EpochAnnouncement announcement);
   void HandleRootRequest(MachineId sender, const RootRequest& request);
   void HandleDrainRequest(const Requester& requester, DrainRequest request);
   void RequestDrainChanges();
-  void InstallEpoch(const EpochRecord& record, const PathTree& tree);
+  void InstallEpoch(const PathTree& tree);
   void UpdateView();
   void RecordWorkerChanges();
   void PublishReports(const LocalFacts& facts);

@@ -176,7 +176,7 @@ void Leadership::HandleRead(const LogReader& reader) {
   evaluation_time_ = now_ + kEvaluationDelay;
   const LogReplica& replica = follower_.GetReplica();
   const Epoch known_epoch = state_.record.epoch;
-  host_.AdoptEpoch(EpochRecord(state_.registry.epochs.GetLatestRecord()));
+  host_.AdoptEpoch(state_.registry.epochs.GetLatestRecord());
   if (state_.record.epoch != known_epoch && state_.is_member) {
     candidacy_time_ = now_ + kLinkStateDelay;
   }

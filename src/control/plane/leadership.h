@@ -20,7 +20,7 @@ class LeadershipHost {
   virtual ~LeadershipHost() = default;
 
   // Takes an epoch that etcd has recorded, and passes it on.
-  virtual void AdoptEpoch(const EpochRecord& record) = 0;
+  virtual void AdoptEpoch(EpochRecord record) = 0;
   // Returns the entries that are due. The registry has applied all earlier ones.
   [[nodiscard]] virtual std::vector<LogEntry> CollectEntries() = 0;
   [[nodiscard]] virtual UnixMilliseconds GetUnixTime() const = 0;

@@ -15,21 +15,34 @@ void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
 }
 
 void LinkStateFlooder::HandleLinkUp(Port port) {
-  neighbor_epochs_[port] = 0;
   silent_ports_.reset(port);
   prober_.HandleLinkUp(port);
-  state_.link_states.HandleLinkUp(port);
+  announcer_.HandleLinkUp(port);
+  ports_without_digest_.set(port);
+  const LinkStateDigest digest{state_.link_states.ComputeHashes(), announcer_.GetHash()};
+  transport_.SendToNeighbor(port, EncodeControlMessage(digest), /*outlives_epoch=*/true);
+}
+
+void LinkStateFlooder::HandleDigest(Port port, const LinkStateDigest& digest) {
+  if (!ports_without_digest_[port]) return;
+  ports_without_digest_.reset(port);
+  state_.link_states.QueueDifferences(port, digest.state_hashes);
+  announcer_.HandleNeighborHash(port, digest.epoch_hash);
   ScheduleFlood();
+}
+
+void LinkStateFlooder::HandleEpochBegin(const EpochRecord& previous_record) {
+  announcer_.HandleEpochBegin(previous_record);
+  // The epoch's records may follow at once, so a neighbor whose digest is late gets everything.
+  for (Port port = 0; port < kPortCount; ++port) HandleDigest(port, {});
+  damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
+  losses_.HandleEpochBegin();
 }
 
 void LinkStateFlooder::HandleLinkStates(Port port, const LinkStates& message) {
   for (const LinkState& state : message.states) {
     if (state_.link_states.MergeState(port, state)) ScheduleFlood();
   }
-}
-
-void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
-  neighbor_epochs_[port] = std::max(neighbor_epochs_[port], epoch);
 }
 
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
@@ -64,7 +77,7 @@ void LinkStateFlooder::Flood() {
   flood_time_ = kNever;
   last_flood_time_ = now_;
   for (Port port = 0; port < kPortCount; ++port) {
-    if (monitor_.GetSession(port) == 0) continue;
+    if (monitor_.GetSession(port) == 0 || ports_without_digest_[port]) continue;
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(
         port, state_.link_states.GetState(neighbor.machine).GetUsableCapacity(neighbor.port));
@@ -72,10 +85,8 @@ void LinkStateFlooder::Flood() {
     if (const LinkStates updates = state_.link_states.TakeUpdates(port); !updates.states.empty()) {
       transport_.SendToNeighbor(port, EncodeControlMessage(updates), /*outlives_epoch=*/true);
     }
-    if (neighbor_epochs_[port] >= state_.record.epoch) continue;
-    neighbor_epochs_[port] = state_.record.epoch;
-    transport_.SendToNeighbor(port, EncodeControlMessage(EpochAnnouncement{state_.record}),
-                              /*outlives_epoch=*/true);
+    if (const Bytes announcement = announcer_.TakeAnnouncement(port); !announcement.empty())
+      transport_.SendToNeighbor(port, announcement, /*outlives_epoch=*/true);
   }
 }
 

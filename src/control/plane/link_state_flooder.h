@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <bitset>
 
+#include "control/membership/epoch_announcer.h"
 #include "control/membership/link_damper.h"
 #include "control/plane/cluster_state.h"
 #include "control/plane/control_host.h"
@@ -22,6 +22,7 @@ class LinkStateFlooder {
         transport_(transport),
         monitor_(monitor),
         now_(now),
+        announcer_(state.record),
         damper_(state.config.topology, state.machine),
         losses_(state, monitor),
         prober_(state, transport, monitor, now) {}
@@ -30,16 +31,16 @@ class LinkStateFlooder {
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
   void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
-  void HandleEpochBegin() {
-    damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
-    losses_.HandleEpochBegin();
-  }
+  void HandleEpochBegin(const EpochRecord& previous_record);
   void HandleViewChanged() { losses_.RecordDetours(); }
   void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }
   // Throws CorruptData.
   void HandleLinkStates(Port port, const LinkStates& message);
-  // The neighbor behind `port` has announced `epoch`.
-  void RecordNeighborEpoch(Port port, Epoch epoch);
+  void HandleDigest(Port port, const LinkStateDigest& digest);
+  // As in EpochAnnouncer.
+  [[nodiscard]] const EpochRecord* HandleAnnouncement(Port port, EpochAnnouncement announcement) {
+    return announcer_.HandleAnnouncement(port, std::move(announcement));
+  }
   // Takes the flags of this machine's link state; the monitor has the rest.
   void PublishLocalState(bool has_resigned, const LocalFacts& facts);
 
@@ -57,10 +58,11 @@ class LinkStateFlooder {
   Transport& transport_;
   LinkMonitor& monitor_;
   const Time& now_;
+  EpochAnnouncer announcer_;
   LinkDamper damper_;
   LossRecorder losses_;
   LinkProber prober_;
-  std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
+  std::bitset<kPortCount> ports_without_digest_;  // They get nothing until their digest arrives.
   std::bitset<kPortCount> silent_ports_;
   Time flood_time_ = kNever;
   Time last_flood_time_{};
