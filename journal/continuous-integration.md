@@ -59,3 +59,11 @@ each fuzzer uses one core.
 - Test files are the unit, since modules share clusters through fixtures. With 4 files at a time on 16 cores that other programs also used, 523 tests took 198 s.
 - Compilers and clang-tidy run at the lowest priority, so that they delay no concurrent test. The memory rule of 1.5 GiB a job is divided among the stages.
 - A shell starts background jobs with SIGINT ignored, which their children inherit, and several tests interrupt programs. The stages therefore start with job control.
+
+## Compilation time
+
+A file of 70 lines took 7 s, and I guessed that the standard headers were the cause. A precompiled header with 38 of them gained nothing (6.8 s without, 7.9 s with it, on a loaded host).
+clang's `-ftime-trace` showed half of the front end in `std::tie`: `HULMESH_FIELDS` defined two functions with deduced return types, so each file instantiated two tuple types for each of
+about 110 structs that it included. The macro now defines templates that pass the fields to a visitor. With g++, that file went from 8.0 to 3.6 CPU seconds, and `node.cc` from 18.7 to 14.2.
+
+The stages divide the memory's job count among themselves, which also left pytest 4 or 5 workers on 32 cores, and made it 20 of the 21 minutes. Its workers are now counted before that division.

@@ -11,10 +11,11 @@
 #include "base/check.h"
 #include "base/types.h"
 
-// Declares the serialized members of a struct, in wire order.
-#define HULMESH_FIELDS(...)                          \
-  auto TieFields() { return std::tie(__VA_ARGS__); } \
-  auto TieFields() const { return std::tie(__VA_ARGS__); }
+// Declares the serialized members of a struct, in wire order. As templates, the functions cost no
+// compilation time in a file that does not use them.
+#define HULMESH_FIELDS(...)                                       \
+  void VisitFields(const auto& visitor) { visitor(__VA_ARGS__); } \
+  void VisitFields(const auto& visitor) const { visitor(__VA_ARGS__); }
 
 namespace hulmesh {
 
@@ -56,8 +57,8 @@ class Writer {
     std::visit([&](const auto& alternative) { this->Write(alternative); }, value);
   }
   template <typename Struct>
-  auto Write(const Struct& value) -> decltype(value.TieFields(), void()) {
-    std::apply([&](const auto&... fields) { (this->Write(fields), ...); }, value.TieFields());
+  auto Write(const Struct& value) -> decltype(value.VisitFields(0)) {
+    value.VisitFields([&](const auto&... fields) { (this->Write(fields), ...); });
   }
 
  private:
@@ -121,8 +122,8 @@ class Reader {
     ((candidate++ == index ? this->Read(value.template emplace<Alternatives>()) : void()), ...);
   }
   template <typename Struct>
-  auto Read(Struct& value) -> decltype(value.TieFields(), void()) {
-    std::apply([&](auto&... fields) { (this->Read(fields), ...); }, value.TieFields());
+  auto Read(Struct& value) -> decltype(value.VisitFields(0)) {
+    value.VisitFields([&](auto&... fields) { (this->Read(fields), ...); });
   }
 
   template <typename Value>
