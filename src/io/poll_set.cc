@@ -53,14 +53,19 @@ bool PollSet::WaitUntil(Time deadline) {
   return CollectEvents(static_cast<int>(timeout.count()));
 }
 
+// scripts/thread_suppressions.txt names this function.
+[[gnu::noinline]] void PollSet::RemoveDescriptor(int descriptor) {
+  epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
+  entries_[descriptor] = {};
+}
+
 bool PollSet::CollectEvents(int timeout_milliseconds) {
   for (const epoll_event& event : std::span(ready_events_).first(std::exchange(ready_count_, 0)))
     entries_[event.data.fd].events = 0;
   if (added_count_ < registered_descriptors_.size()) {
     std::erase_if(registered_descriptors_, [this](int descriptor) {
       if (entries_[descriptor].is_added) return false;
-      epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
-      entries_[descriptor] = {};
+      RemoveDescriptor(descriptor);
       return true;
     });
   }

@@ -51,6 +51,7 @@ class PollSet {
     bool is_added = false;  // Since the latest Clear.
   };
 
+  void RemoveDescriptor(int descriptor);
   bool CollectEvents(int timeout_milliseconds);
   [[nodiscard]] unsigned GetEvents(const FileDescriptor& descriptor) const {
     const auto index = static_cast<std::size_t>(descriptor.Get());
