@@ -381,7 +381,10 @@ struct ExpertReply {
   std::uint32_t row_nanoseconds = 0;  // In the expert function, per row of the request's batch.
   // The slots have failed only because the worker changes its model id, which the log will record.
   bool is_model_changing = false;
-  HULMESH_FIELDS(request_id, failed_slots, is_model_changing, row_nanoseconds, terms)
+  // The worker gains nothing from batches that exceed its cache.
+  bool are_calls_cheap = false;
+  HULMESH_FIELDS(request_id, failed_slots, is_model_changing, are_calls_cheap, row_nanoseconds,
+                 terms)
 };
 
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the

@@ -39,6 +39,7 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
   Request* request = FindRequest(reply.request_id);
   if (GetWorker().connection != connection || request == nullptr) return;
   ValidateExpertReply(context_.config, reply, request->slots, /*allows_sum=*/false);
+  context_.are_calls_cheap = reply.are_calls_cheap;
   const int row_count = std::popcount(request->slots);
   if (!reply.is_model_changing)
     context_.RecordComputedRows(row_count, row_count * Duration(reply.row_nanoseconds));

@@ -30,6 +30,8 @@ struct ShardContext {
   // Of the other relays. Some of these tokens are never answered.
   std::size_t earlier_open_token_count = 0;
   std::uint32_t hedge_debt = 0;  // In tokens that the sources must send to repay their hedges.
+  // As in the worker's latest reply. The workers of other machines run the same model.
+  bool are_calls_cheap = false;
   // For the control plane.
   std::vector<ShardEvent> events;
   std::vector<CallId> changed_calls;  // Whose SourceProgress is due; may have duplicates.
