@@ -166,7 +166,7 @@ An independent review judged each changed rule by the manual. None had hidden a 
 
 | Seed | Accepted needlessly | Now |
 |---|---|---|
-| 93062546 | An inherited failure whose origin was decided as a consequence, and so never judged | The origin must be explained when the dispatch is rejected |
+| 93062546 | An inherited failure whose origin was decided as a consequence, and so never judged | The origin must be explained when it is rejected, and undecided at the dispatch's start. A version without the second condition accepted the stale rejection of a decided call; 3,000 seeds pass with it |
 | 93072758 | A retired placement, if any node of the client was behind | The source's own node must have missed that epoch |
 | 93331169 | Any ended call, also in runs with a single fault | Each live caller has got `RankLost`; the rule for a single fault applies again |
 | 93353673 | A rank that had returned while a peer, which was lost later, had not dispatched | At some moment of its absence, all ranks of the step had dispatched |

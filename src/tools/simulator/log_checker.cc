@@ -268,12 +268,16 @@ bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run
 
 bool LogChecker::HasOwnOrInheritedCause(const Outcome& outcome) {
   if (IsFailureExplained(outcome, outcome.failure.value().code)) return true;
-  // A dispatch fails with an earlier rejection whose exception its caller had not received.
+  // A dispatch fails with the rejection of an earlier call that was undecided at its start, if its
+  // caller had not received that exception.
   const auto has_inherited = [&](const SimulatedCallPointer& call) {
     if (!call->description.is_two_call || call->error_end_index >= outcome.call.index) return false;
+    const auto is_origin = [&](const auto& entry) {
+      const RecordedStep* step = history_.FindStep(entry.first);
+      return entry.second == outcome.failure && (step == nullptr || step->time >= call->start_time);
+    };
     return std::any_of(rejections_.lower_bound({outcome.call.job, call->error_end_index}),
-                       rejections_.lower_bound(outcome.call),
-                       [&](const auto& entry) { return entry.second == outcome.failure; });
+                       rejections_.lower_bound(outcome.call), is_origin);
   };
   return std::ranges::any_of(history_.GetCalls(outcome.call), has_inherited);
 }
