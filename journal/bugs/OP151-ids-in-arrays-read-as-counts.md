@@ -19,7 +19,13 @@ The rule applies to the parsed matrix of any format. `placer/counts_frame.h` rem
 
 ## Cost
 
-A model with two or three experts and more layers needs `--experts` for JSON and `.npy` too. Without that flag, a transposed matrix and expert ids that start at 1 cannot be told from another model's counts.
+A model with two or three experts and more layers needs `--experts` for JSON and `.npy` too.
+
+## A transposed matrix, and ids from 1
+
+Both loaded as another model without `--experts`, and I first took that for undecidable. But every layer routes the same tokens, so the layers' sums are equal, and the experts' are not.
+A matrix is now refused if its columns' sums are closer than its rows', and either are equal within 0.1% or are fewer than the rows. Records are refused if they name every expert but 0. `--experts` decides both.
+A transposed matrix still loads if it has no more experts than layers, and its layers' sums differ.
 
 ## Test
 

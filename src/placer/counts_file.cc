@@ -22,6 +22,7 @@ using Json = nlohmann::json;
 constexpr const char* kCountsKey = "logical_count";
 constexpr std::size_t kMaxAxisCount = 3;
 constexpr std::size_t kMinPlacementExpertCount = 16;
+constexpr double kMaxEqualSumRatio = 1.001;
 
 Json SelectCounts(Json document, const std::string& name) {
   if (!document.is_object()) return document;
@@ -128,6 +129,31 @@ void RejectUnnamedRecords(const ExpertCounts& counts, std::optional<int> expert_
       name, column_count, MakeRecordsHeader(column_count), column_count);
 }
 
+// Returns the ratio of the largest to the smallest sum, apart from those of 0.
+double ComputeSpread(std::vector<double> sums) {
+  std::erase(sums, 0.0);
+  return std::ranges::max(sums) / std::ranges::min(sums);
+}
+
+// Each layer routes the same tokens, so its counts have the same sum. `counts` must have load.
+void RejectTransposedCounts(const ExpertCounts& counts, std::optional<int> expert_count,
+                            const std::string& name) {
+  std::vector<double> row_sums(counts.size());
+  std::vector<double> column_sums(counts.front().size());
+  for (std::size_t row = 0; row < counts.size(); ++row) {
+    for (std::size_t column = 0; column < column_sums.size(); ++column) {
+      row_sums[row] += counts[row][column];
+      column_sums[column] += counts[row][column];
+    }
+  }
+  const double column_spread = ComputeSpread(column_sums);
+  Require(expert_count == std::ssize(column_sums) || column_spread >= ComputeSpread(row_sums) ||
+              (row_sums.size() <= column_sums.size() && column_spread > kMaxEqualSumRatio),
+          "{}: the {} columns have more similar sums than the {} rows, so each column may be a "
+          "layer; transpose the counts, or pass --experts={} if each row is a layer",
+          name, column_sums.size(), row_sums.size(), column_sums.size());
+}
+
 // Dense layers have no load. They come first, or alternate with the MoE layers.
 CountsFile DropDenseRows(ExpertCounts counts, std::optional<int> layer_count,
                          const std::string& name) {
@@ -189,6 +215,7 @@ CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> 
   for (const Json& rows : steps) AddCounts(rows, name, counts);
   RejectUnusableCounts(steps, counts, name);
   RejectUnnamedRecords(counts, expert_count, name);
+  RejectTransposedCounts(counts, expert_count, name);
   return DropDenseRows(std::move(counts), layer_count, name);
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 
 #include "base/check.h"
 #include "base/types.h"
@@ -61,6 +62,7 @@ nlohmann::json SumCountsRecords(const std::vector<TableRow>& table, const Counts
       std::min<int>(expert_count.value_or(kMaxExpertCount), kMaxExpertCount);
   std::vector<std::vector<double>> counts;
   std::size_t column_count = expert_count ? std::max(max_expert_count, 0) : 0;
+  std::set<int> experts;
   for (const TableRow& row : table) {
     if (row.cells == header.cells) continue;
     Require(row.cells.size() == header.cells.size(),
@@ -74,11 +76,16 @@ nlohmann::json SumCountsRecords(const std::vector<TableRow>& table, const Counts
     Require(count >= 0 && std::isfinite(count), "{}: count='{:.20}' is not a number of at least 0",
             row.location, row.cells[columns.count]);
     if (expert == kUnusedExpert) continue;
+    experts.insert(expert);
     column_count = std::max<std::size_t>(column_count, expert + 1);
     counts.resize(std::max(counts.size(), layer + 1));
     counts[layer].resize(column_count);
     counts[layer][expert] += count;
   }
+  Require(expert_count || experts.contains(0) || experts.size() + 1 != column_count,
+          "{}: no line has expert_id=0, so the ids may start at 1; subtract 1 from them, or pass "
+          "--experts if expert 0 has no load",
+          header.location);
   for (std::vector<double>& row : counts) row.resize(column_count);
   return counts;
 }
