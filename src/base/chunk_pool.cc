@@ -29,6 +29,16 @@ std::vector<ChunkPool*>& GetThreadPools() {
   return pools;
 }
 
+struct SharedPools {
+  std::mutex mutex;
+  std::vector<SharedChunkPool*> pools;
+};
+
+SharedPools& GetSharedPools() {
+  static SharedPools shared;
+  return shared;
+}
+
 }  // namespace
 
 class ChunkPool::Region {
@@ -36,13 +46,15 @@ class ChunkPool::Region {
   [[nodiscard]] bool IsMapped() const { return mapping_ != nullptr; }
 
   void Map(ChunkPool& pool, std::uint32_t first_index) {
-    // Twice the size contains an aligned region. The rest is never touched.
+    // Twice the size contains an aligned region. The rest would count against RLIMIT_AS.
     void* const address =
-        mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        mmap(nullptr, 2 * kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) throw std::bad_alloc();
-    mapping_.reset(static_cast<std::uint8_t*>(address));
-    std::uint8_t* const bytes =
-        mapping_.get() + (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
+    const std::size_t offset = (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
+    std::uint8_t* const bytes = static_cast<std::uint8_t*>(address) + offset;
+    if (offset > 0) munmap(address, offset);
+    munmap(bytes + kRegionBytes, kRegionBytes - offset);
+    mapping_.reset(bytes);
     const bool is_contiguous = pool.page_size_ == PageSize::kContiguous;
     is_huge_ = is_contiguous || (pool.page_size_ == PageSize::kHuge && first_index == 0);
     if (is_huge_) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
@@ -73,12 +85,10 @@ class ChunkPool::Region {
   }
 
  private:
-  static constexpr std::size_t kMappingBytes = 2 * kRegionBytes;
-
   struct Unmapper {
     void operator()(std::uint8_t* mapping) const {
-      ASAN_UNPOISON_MEMORY_REGION(mapping, kMappingBytes);
-      munmap(mapping, kMappingBytes);
+      ASAN_UNPOISON_MEMORY_REGION(mapping, kRegionBytes);
+      munmap(mapping, kRegionBytes);
     }
   };
 
@@ -90,10 +100,14 @@ class ChunkPool::Region {
 };
 
 ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
+    : ChunkPool(chunk_bytes, page_size, /*is_shared=*/false) {}
+
+ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size, bool is_shared)
     : chunk_bytes_(std::max<std::size_t>(chunk_bytes, sysconf(_SC_PAGESIZE))),
       page_size_(page_size),
+      is_shared_(is_shared),
       region_chunk_count_(kRegionBytes / chunk_bytes_) {
-  GetThreadPools().push_back(this);
+  if (!is_shared) GetThreadPools().push_back(this);
   if (page_size != PageSize::kContiguous) return;
   for (std::size_t index = kFirstContiguousBytes / chunk_bytes_; index < region_chunk_count_;
        ++index) {
@@ -101,7 +115,9 @@ ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
   }
 }
 
-ChunkPool::~ChunkPool() { std::erase(GetThreadPools(), this); }
+ChunkPool::~ChunkPool() {
+  if (!is_shared_) std::erase(GetThreadPools(), this);
+}
 
 std::size_t ChunkPool::GetMappedBytes() const {
   return kRegionBytes * std::ranges::count_if(regions_, &Region::IsMapped);
@@ -132,6 +148,36 @@ void ChunkPool::RecycleChunk(Chunk& chunk) {
   }
   ASAN_POISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
   chunk_indexes_.FreeIndex(chunk.index);
+}
+
+SharedChunkPool::SharedChunkPool(std::size_t chunk_bytes, ChunkPool::PageSize page_size)
+    : pool_(chunk_bytes, page_size, /*is_shared=*/true) {
+  const std::lock_guard lock(GetSharedPools().mutex);
+  GetSharedPools().pools.push_back(this);
+}
+
+SharedChunkPool::~SharedChunkPool() {
+  const std::lock_guard lock(GetSharedPools().mutex);
+  std::erase(GetSharedPools().pools, this);
+}
+
+std::shared_ptr<std::uint8_t[]> SharedChunkPool::AllocateChunk() {
+  std::unique_lock lock(mutex_);
+  ChunkReference chunk = pool_.AllocateChunk();
+  lock.unlock();
+  std::uint8_t* const bytes = chunk->bytes;
+  return {bytes, [this, chunk = std::move(chunk)](const std::uint8_t* /*bytes*/) mutable {
+            const std::lock_guard release_lock(mutex_);
+            chunk = {};
+          }};
+}
+
+void SharedChunkPool::ReleaseUnusedMemory() {
+  const std::lock_guard lock(GetSharedPools().mutex);
+  for (SharedChunkPool* shared : GetSharedPools().pools) {
+    const std::lock_guard pool_lock(shared->mutex_);
+    for (ChunkPool::Region& region : shared->pool_.regions_) region.ReleaseUnusedMemory();
+  }
 }
 
 ChunkArena::Block ChunkArena::AllocateBlock(std::size_t size) {

@@ -2,13 +2,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <utility>
 #include <vector>
 
 #include "base/index_allocator.h"
 #include "base/types.h"
 
-// Reference-counted buffers that are recycled. None of these classes is thread-safe.
+// Reference-counted buffers that are recycled. Only SharedChunkPool is thread-safe.
 namespace hulmesh {
 
 class ChunkPool;
@@ -75,15 +76,36 @@ class ChunkPool {
 
  private:
   friend class ChunkReference;
+  friend class SharedChunkPool;
   class Region;
 
+  ChunkPool(std::size_t chunk_bytes, PageSize page_size, bool is_shared);
   void RecycleChunk(Chunk& chunk);
 
   std::size_t chunk_bytes_;
   PageSize page_size_;
+  bool is_shared_;
   std::uint32_t region_chunk_count_;
   std::vector<Region> regions_;
   IndexAllocator chunk_indexes_;
+};
+
+// A ChunkPool whose chunks any thread may allocate and release. Must outlive its chunks.
+class SharedChunkPool {
+ public:
+  SharedChunkPool(std::size_t chunk_bytes, ChunkPool::PageSize page_size);
+  SharedChunkPool(const SharedChunkPool&) = delete;
+  SharedChunkPool& operator=(const SharedChunkPool&) = delete;
+  ~SharedChunkPool();
+
+  [[nodiscard]] std::shared_ptr<std::uint8_t[]> AllocateChunk();
+
+  // Returns to the kernel what the process's shared pools have not used since the previous call.
+  static void ReleaseUnusedMemory();
+
+ private:
+  std::mutex mutex_;  // Guards `pool_` and its chunks' reference counts.
+  ChunkPool pool_;
 };
 
 inline ChunkReference::ChunkReference(Chunk* chunk) : chunk_(chunk) {

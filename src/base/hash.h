@@ -8,6 +8,8 @@ namespace hulmesh {
 
 // Returns the XXH3 hash of `bytes`. It detects corruption; it does not authenticate.
 [[nodiscard]] std::uint64_t HashBytes(ByteView bytes);
+// Returns HashBytes of the concatenation of `parts`.
+[[nodiscard]] std::uint64_t HashParts(std::span<const ByteView> parts);
 
 // The SplitMix64 finalizer: a bijection in which each input bit affects all output bits.
 [[nodiscard]] constexpr std::uint64_t MixBits(std::uint64_t value) {

@@ -241,6 +241,12 @@ void StorageAdapter::SendBackup(JobId job, MachineId destination, std::span<cons
   node_.transport.SendBackup(job, destination, message, path);
 }
 
+void StorageAdapter::SendBackupBlock(int shard_index, MachineId destination,
+                                     std::span<const Port> path, const BackupBlock& block) {
+  node_.shards.SendInput(shard_index,
+                         plane_input::SendBackup{destination, {path.begin(), path.end()}, block});
+}
+
 void StorageAdapter::SendToClient(ConnectionId connection, ByteView messages) {
   node_.clients.SendToClient(connection, messages);
 }

@@ -53,6 +53,8 @@ class StorageAdapter final : public StorageHost {
                           ByteView message) override;
   void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
                   ByteView message) override;
+  void SendBackupBlock(int shard_index, MachineId destination, std::span<const Port> path,
+                       const BackupBlock& block) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
   void SendStoreRequest(const StoreRequest& request) override;

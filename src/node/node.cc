@@ -156,12 +156,19 @@ void Node::HandleOutput(int /*shard_index*/, const plane_output::ClientRefused& 
     parts_->gateway.RefuseConnection(output.connection, {output.reason, false});
 }
 
-// A path of an earlier epoch may have a link that is down, which would lose the backup.
-void Node::HandleOutput(int /*shard_index*/, plane_output::EncodedResult output) {
+void Node::HandleOutput(int /*shard_index*/, plane_output::EncodedResults output) {
   if (!parts_->exchange.IsStoring(output.source)) return;
-  output.row.bytes = output.row_bytes;
-  if (output.epoch != parts_->transport.GetEpoch()) output.paths = {};
-  parts_->store->AppendStoredRow(output.source.call, output.row, output.paths);
+  parts_->store->AppendResultBlock(output.source.call, std::move(output.block));
+}
+
+void Node::HandleOutput(int /*shard_index*/, const plane_output::BackupReceived& output) {
+  parts_->has_control_input = true;
+  try {
+    parts_->store->HandleBackupBlock(output.epoch, output.sender, output.block);
+  } catch (const CorruptData& error) {
+    parts_->environment.Log(LogLevel::kWarning, fmt::format("a backup of machine {} is invalid: {}",
+                                                            output.sender, error.what()));
+  }
 }
 
 void Node::HandleOutput(int shard_index, const plane_output::LinkFailed& output) {

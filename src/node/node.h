@@ -182,7 +182,8 @@ class Node final : public LinkEndpoint {
   void HandleOutput(int shard_index, ShardEvent event);
   void HandleOutput(int shard_index, const plane_output::ClientMessages& output);
   void HandleOutput(int shard_index, const plane_output::ClientRefused& output);
-  void HandleOutput(int shard_index, plane_output::EncodedResult output);
+  void HandleOutput(int shard_index, plane_output::EncodedResults output);
+  void HandleOutput(int shard_index, const plane_output::BackupReceived& output);
   void HandleOutput(int shard_index, const plane_output::LinkFailed& output);
   void HandleOutput(int shard_index, const plane_output::LinkStalled& output);
   void HandleOutput(int shard_index, plane_output::Counters counters);

@@ -8,7 +8,7 @@
 #include "dataplane/api/shard_events.h"
 #include "protocol/epoch_record.h"
 #include "routing/router.h"
-#include "storage/format/stored_row.h"
+#include "storage/replication/storage_messages.h"
 
 // The messages between a Node and one of its ShardPlanes. They own their bytes, or share immutable
 // objects, so they can cross threads. Each direction keeps its order, and may be late by any time.
@@ -50,12 +50,18 @@ struct ClientsChecked {
   std::uint64_t number = 0;
 };
 
+struct SendBackup {
+  MachineId destination = 0;
+  std::vector<Port> path;
+  BackupBlock block;
+};
+
 }  // namespace plane_input
 
 using PlaneInput = std::variant<ShardCommand, plane_input::BeginEpoch, plane_input::SetView,
                                 plane_input::SetPlacement, plane_input::SetLinkSession,
                                 plane_input::ExpertReplyBody, plane_input::ExpertCallsEnded,
-                                plane_input::ClientsChecked>;
+                                plane_input::ClientsChecked, plane_input::SendBackup>;
 
 namespace plane_output {
 
@@ -75,12 +81,15 @@ struct ClientCheckRequested {
   std::uint64_t number = 0;  // Consecutive, from 1.
 };
 
-struct EncodedResult {
+struct EncodedResults {
   SourceId source;
-  StoredRow row;  // Without its bytes.
-  Bytes row_bytes;
-  Epoch epoch = 0;  // In which `paths` are valid.
-  BackupPaths paths;
+  ResultBlock block;
+};
+
+struct BackupReceived {
+  Epoch epoch = 0;
+  MachineId sender = 0;
+  BackupBlock block;
 };
 
 // The plane has stopped using its connection of this session.
@@ -107,7 +116,8 @@ struct Counters {
 
 using PlaneOutput =
     std::variant<ShardEvent, plane_output::ClientMessages, plane_output::ClientRefused,
-                 plane_output::EncodedResult, plane_output::LinkFailed, plane_output::LinkStalled,
-                 plane_output::Counters, plane_output::ClientCheckRequested>;
+                 plane_output::EncodedResults, plane_output::BackupReceived,
+                 plane_output::LinkFailed, plane_output::LinkStalled, plane_output::Counters,
+                 plane_output::ClientCheckRequested>;
 
 }  // namespace hulmesh

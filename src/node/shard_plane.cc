@@ -75,6 +75,11 @@ void ShardPlane::Apply(const plane_input::ExpertCallsEnded& input) {
   shard_.HandleExpertCallsEnded(input.connection);
 }
 
+void ShardPlane::Apply(const plane_input::SendBackup& input) {
+  transport_.SendBackup(input.block.id.call.job, input.destination, Encode(input.block), input.path,
+                        input.block.rows->GetRecords());
+}
+
 void ShardPlane::Poll(Time now) {
   now_ = now;
   if (!has_snapshot_) return;
@@ -88,6 +93,8 @@ void ShardPlane::Poll(Time now) {
 void ShardPlane::ReportState() {
   const bool is_due = has_unreported_work_ && now_ >= next_report_time_;
   if (std::exchange(has_new_command_, false) || is_due || shard_.HasUrgentEvents()) {
+    for (plane_output::EncodedResults& results : std::exchange(open_results_, {}))
+      OutputResults(std::move(results));
     shard_.TakeEvents(events_);
     for (ShardEvent& event : events_) output_.emplace_back(std::move(event));
     events_.clear();
@@ -185,9 +192,15 @@ void ShardPlane::HandleNeighborMessage(Port port, ByteView message) {
   if (is_member_) router_->HandleMessage(port, message.subspan(1), now_);
 }
 
-void ShardPlane::HandleUnicast(Channel channel, MachineId /*sender*/, ByteView /*message*/) {
-  throw CorruptData(
-      fmt::format("a shard's connection has a message of channel={}", static_cast<int>(channel)));
+void ShardPlane::HandleUnicast(Channel channel, MachineId sender, ByteView message) {
+  Require<CorruptData>(channel == Channel::kBackup,
+                       "a shard's connection has a message of channel={}",
+                       static_cast<int>(channel));
+  Reader reader(message);
+  auto block = reader.Take<BackupBlock>();
+  block.rows = std::make_shared<RowBlock>(reader.GetRemainingBytes());
+  output_.emplace_back(
+      plane_output::BackupReceived{transport_.GetEpoch(), sender, std::move(block)});
 }
 
 void ShardPlane::SendToClient(ConnectionId connection, ByteView messages) {
@@ -198,11 +211,24 @@ void ShardPlane::SendToClient(ConnectionId connection, ByteView messages) {
 
 void ShardPlane::StoreResult(const SourceId& source, const TokenResult& result,
                              const BackupPaths& paths) {
+  const auto make_results = [&] {
+    return plane_output::EncodedResults{source, {shard_index_, std::make_shared<RowBlock>()}};
+  };
+  auto results = std::ranges::find(open_results_, source, &plane_output::EncodedResults::source);
+  if (results == open_results_.end()) results = open_results_.insert(results, make_results());
   thread_local Bytes buffer;
-  StoredRow row = EncodeStoredRow(result, config_.compresses_rows, buffer);
-  const ByteView bytes = std::exchange(row.bytes, {});
-  output_.emplace_back(plane_output::EncodedResult{source, row, Bytes(bytes.begin(), bytes.end()),
-                                                   transport_.GetEpoch(), paths});
+  const StoredRow row = EncodeStoredRow(result, config_.compresses_rows, buffer);
+  if (!results->block.rows->HasSpaceForRow(row.bytes.size()))
+    OutputResults(std::exchange(*results, make_results()));
+  results->block.rows->AppendRow(row);
+  results->block.epoch = transport_.GetEpoch();
+  results->block.paths = paths;
+  has_unreported_work_ = true;
+}
+
+void ShardPlane::OutputResults(plane_output::EncodedResults results) {
+  results.block.rows->Finish();
+  output_.emplace_back(std::move(results));
 }
 
 }  // namespace hulmesh

@@ -81,6 +81,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   void Apply(const plane_input::SetLinkSession& input);
   void Apply(const plane_input::ExpertReplyBody& input);
   void Apply(const plane_input::ExpertCallsEnded& input);
+  void Apply(const plane_input::SendBackup& input);
   void Apply(const plane_input::ClientsChecked& input) { answered_check_number_ = input.number; }
 
   // Has the contract of HandleLinkBytes, but throws CorruptData.
@@ -89,6 +90,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   void ReleaseHeldFrames(Port port);
   void FailLink(Port port, LogLevel level, std::string reason);
   void ReportState();
+  void OutputResults(plane_output::EncodedResults results);
 
   const ClusterConfig config_;  // With this plane's share of the link rate.
   const int shard_index_;
@@ -110,6 +112,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   std::array<InterfaceCounters, kPortCount> interfaces_{};
   bool has_unreported_work_ = false;
   Time next_report_time_{};
+  std::vector<plane_output::EncodedResults> open_results_;  // At most one for each source.
   std::vector<ShardEvent> events_;
   std::vector<PlaneOutput> output_;
 };

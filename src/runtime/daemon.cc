@@ -110,7 +110,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
                         expects_input && !clients_.IsAnyComputing() && !node_.HasBusyPlanes(),
                         poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
-    trimmer_.FinishRound(link_bytes, start);
+    trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
 
   void SendToClient(ConnectionId client, ByteView bytes) override {

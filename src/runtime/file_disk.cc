@@ -150,7 +150,7 @@ std::future<Bytes> FileDisk::StartRead(const std::string& name, std::uint64_t of
     const std::uint64_t begin = std::max(offset, write.offset);
     const std::uint64_t end = std::min(offset + size, write.offset + write.size);
     if (begin >= end || write.name != name) return;
-    const std::uint8_t* bytes = write.buffer->bytes + (begin - write.offset);
+    const std::uint8_t* bytes = write.buffer.get() + (begin - write.offset);
     pending_parts.emplace_back(begin - offset, Bytes(bytes, bytes + (end - begin)));
   };
   writer_.VisitPendingOperations(copy_overlap);
@@ -212,9 +212,9 @@ void FileDisk::SetWritePosition(const std::string& name, std::uint64_t offset) {
 void FileDisk::Write(ByteView head, ByteView tail) {
   for (ByteView bytes : {head, tail}) {
     while (!bytes.empty()) {
-      if (staged_.buffer.Get() == nullptr) staged_.buffer = writer_.TakeBuffer();
+      if (staged_.buffer == nullptr) staged_.buffer = pool_.AllocateChunk();
       const std::size_t size = std::min(bytes.size(), FileWriter::kBufferBytes - staged_.size);
-      CopyBytes(bytes.first(size), staged_.buffer->bytes + staged_.size);
+      CopyBytes(bytes.first(size), staged_.buffer.get() + staged_.size);
       staged_.size += size;
       bytes = bytes.subspan(size);
       if (staged_.size == FileWriter::kBufferBytes) {
@@ -222,6 +222,10 @@ void FileDisk::Write(ByteView head, ByteView tail) {
       }
     }
   }
+}
+
+void FileDisk::WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) {
+  writer_.SubmitOperation({staged_.name, staged_.offset, std::move(bytes), size});
 }
 
 void FileDisk::StartWriteBack() {
@@ -243,9 +247,9 @@ FileOperation FileDisk::TakeStagedBytes(std::size_t size) {
   if (size == 0) return {};
   FileOperation write = std::move(staged_);
   staged_ = {write.name, write.offset + RoundUpToBlock(size)};
-  Write({write.buffer->bytes + size, write.size - size}, {});
+  Write({write.buffer.get() + size, write.size - size}, {});
   write.size = RoundUpToBlock(size);
-  std::fill(write.buffer->bytes + size, write.buffer->bytes + write.size, 0);
+  std::fill(write.buffer.get() + size, write.buffer.get() + write.size, 0);
   return write;
 }
 

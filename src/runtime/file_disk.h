@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/chunk_pool.h"
 #include "runtime/disk_budget.h"
 #include "runtime/file_writer.h"
 #include "runtime/task_thread.h"
@@ -36,6 +37,7 @@ class FileDisk final : public Disk {
   void RemoveFile(const std::string& name) override;
   void SetWritePosition(const std::string& name, std::uint64_t offset) override;
   void Write(ByteView head, ByteView tail) override;
+  void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) override;
   void StartWriteBack() override;
   SyncId StartSync(Time now) override;
   SyncId PollSyncs(Time now) override;
@@ -55,6 +57,8 @@ class FileDisk final : public Disk {
   Time measurement_time_{};  // The earliest for the next measurement of etcd's members.
   std::future<void> measurement_;
   FileDescriptor completion_event_;
+  SharedChunkPool pool_{FileWriter::kBufferBytes,
+                        fsync_ ? ChunkPool::PageSize::kContiguous : ChunkPool::PageSize::kNormal};
   FileWriter writer_{directory_, fsync_, completion_event_};
   TaskThread task_thread_;
   FileOperation staged_;

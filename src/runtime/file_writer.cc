@@ -14,7 +14,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxBatchOperationCount = 8;
+constexpr std::size_t kMaxBatchOperationCount = 16;
 constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(20);
 constexpr Duration kFileCheckInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
@@ -57,11 +57,6 @@ void FileWriter::WatchFile(const std::string& name) {
   watched_names_.insert(name);
 }
 
-ChunkReference FileWriter::TakeBuffer() {
-  ReleaseWrittenBuffers();
-  return pool_.AllocateChunk();
-}
-
 void FileWriter::SubmitOperation(FileOperation operation) {
   if (has_failed_) return;
   {
@@ -78,10 +73,7 @@ void FileWriter::VisitPendingOperations(const std::function<void(const FileOpera
 
 SyncId FileWriter::PollSyncs() {
   if (has_failed_) std::rethrow_exception(error_);
-  if (const SyncId sync = completed_sync_; std::exchange(polled_sync_, sync) != sync) {
-    ReleaseWrittenBuffers();
-  }
-  return polled_sync_;
+  return completed_sync_;
 }
 
 void FileWriter::RunThread() {
@@ -110,10 +102,7 @@ void FileWriter::RunThread() {
     }
     if (has_failed_) return;
     lock.lock();
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      written_buffers_.push_back(std::move(operations_.front().buffer));
-      operations_.pop_front();
-    }
+    operations_.erase(operations_.begin(), operations_.begin() + std::ssize(batch));
   }
 }
 
@@ -166,7 +155,7 @@ void FileWriter::WriteBuffers(std::span<const FileOperation* const> batch) {
   if (batch.front()->name != file_name_) SwitchFile(batch.front()->name);
   std::array<iovec, kMaxBatchOperationCount> vectors{};
   std::ranges::transform(batch, vectors.begin(), [](const FileOperation* operation) {
-    return iovec{operation->buffer->bytes, operation->size};
+    return iovec{operation->buffer.get(), operation->size};
   });
   has_unsynced_writes_ = true;
   auto offset = static_cast<off_t>(batch.front()->offset);
@@ -227,11 +216,6 @@ void FileWriter::RemoveFile(const std::string& name) {
   if (unlink(path.c_str()) < 0 && errno != ENOENT) {
     ThrowSystemError(errno, "remove " + path.string());
   }
-}
-
-void FileWriter::ReleaseWrittenBuffers() {
-  const std::lock_guard lock(mutex_);
-  written_buffers_.clear();
 }
 
 }  // namespace hulmesh

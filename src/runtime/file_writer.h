@@ -11,7 +11,6 @@
 #include <set>
 #include <thread>
 
-#include "base/chunk_pool.h"
 #include "io/file_descriptor.h"
 #include "storage/store/disk.h"
 
@@ -29,7 +28,7 @@ namespace hulmesh {
 struct FileOperation {
   std::string name;
   std::uint64_t offset = 0;
-  ChunkReference buffer;  // From FileWriter::TakeBuffer.
+  std::shared_ptr<std::uint8_t[]> buffer;  // Page-aligned.
   std::size_t size = 0;
   SyncId sync = 0;  // Covers all earlier operations.
   bool removes_file = false;
@@ -50,7 +49,6 @@ class FileWriter {
 
   // Requires that no operation has been submitted.
   void WatchFile(const std::string& name);
-  [[nodiscard]] ChunkReference TakeBuffer();
   void SubmitOperation(FileOperation operation);
   // Visits those that may not have reached their file, oldest first.
   void VisitPendingOperations(const std::function<void(const FileOperation&)>& visit);
@@ -73,14 +71,10 @@ class FileWriter {
   // Returns the watched files whose turn it is. Requires the lock.
   [[nodiscard]] std::vector<std::string> SelectCheckedFiles();
   void RemoveFile(const std::string& name);
-  void ReleaseWrittenBuffers();
 
   const std::filesystem::path directory_;
   const bool fsync_;
   const FileDescriptor& completion_event_;
-  ChunkPool pool_{kBufferBytes,
-                  fsync_ ? ChunkPool::PageSize::kContiguous : ChunkPool::PageSize::kNormal};
-  SyncId polled_sync_ = 0;
 
   // The file that was written last. These belong to the thread.
   std::string file_name_;
@@ -97,9 +91,8 @@ class FileWriter {
 
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<FileOperation> operations_;         // The first ones may be in progress.
-  std::vector<ChunkReference> written_buffers_;  // Only the caller's thread may release them.
-  std::set<std::string> watched_names_;  // After the first operation, they belong to the thread.
+  std::deque<FileOperation> operations_;  // The first ones may be in progress.
+  std::set<std::string> watched_names_;   // After the first operation, they belong to the thread.
   std::string last_checked_name_;
   bool is_stopping_ = false;
   std::thread thread_;

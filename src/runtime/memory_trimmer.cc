@@ -25,15 +25,19 @@ MemoryTrimmer::MemoryTrimmer(Scope scope) : scope_(scope) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
-void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now) {
-  if (link_bytes >= kBusyRoundBytes) {
+void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now, bool has_busy_planes) {
+  if (link_bytes >= kBusyRoundBytes || has_busy_planes) {
     idle_trim_time_ = now + kIdleTrimDelay;
     busy_trim_time_ = std::min(busy_trim_time_, now + kBusyTrimInterval);
   }
   if (now < std::min(idle_trim_time_, busy_trim_time_)) return;
-  ChunkPool::ReleaseUnusedMemory();
+  const auto trim_pools = [&] {
+    ChunkPool::ReleaseUnusedMemory();
+    if (scope_ == Scope::kProcess) SharedChunkPool::ReleaseUnusedMemory();
+  };
+  trim_pools();
   if (now >= idle_trim_time_) {
-    ChunkPool::ReleaseUnusedMemory();  // All free chunks are now unused since the previous call.
+    trim_pools();  // All free chunks are now unused since the previous call.
     idle_trim_time_ = kNever;
   }
   if (scope_ == Scope::kProcess) malloc_trim(0);

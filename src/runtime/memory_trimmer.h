@@ -17,7 +17,7 @@ class MemoryTrimmer {
   explicit MemoryTrimmer(Scope scope = Scope::kProcess);
 
   // Records the bytes that a round of the event loop moved on links, and trims if that is due.
-  void FinishRound(std::size_t link_bytes, Time now);
+  void FinishRound(std::size_t link_bytes, Time now, bool has_busy_planes = false);
   [[nodiscard]] Time GetNextDeadline() const { return idle_trim_time_; }
 
  private:

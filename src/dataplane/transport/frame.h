@@ -30,8 +30,8 @@ struct HashedBytes {
 // The payload of a step record is what follows its header and its route; other records have none.
 // It is hashed apart from that head, so one hash serves its arrival and all links that it leaves
 // on.
-[[nodiscard]] inline std::uint64_t HashRecord(ByteView head, const HashedBytes& payload) {
-  return HashBytes(head) ^ (payload.bytes.empty() ? 0 : MixBits(payload.hash));
+[[nodiscard]] inline std::uint64_t HashRecord(std::uint64_t head_hash, const HashedBytes& payload) {
+  return head_hash ^ (payload.bytes.empty() ? 0 : MixBits(payload.hash));
 }
 
 // Combines the hashes of a frame's records. Each record is hashed when it is queued, because its

@@ -91,7 +91,7 @@ std::uint64_t SplitFrame(ByteView frame, std::vector<ReceivedRecord>& records) {
   records.clear();
   for (ByteView remaining = frame.subspan(sizeof(FrameHeader)); !remaining.empty();) {
     const ReceivedRecord& record = records.emplace_back(SplitRecord(TakeRecord(remaining)));
-    checksum.AddRecordHash(HashRecord(record.head, record.payload));
+    checksum.AddRecordHash(HashRecord(HashBytes(record.head), record.payload));
   }
   return checksum.GetValue(frame.size());
 }

@@ -12,34 +12,31 @@ constexpr std::size_t kOtherBytesPerBulkByte = 15;
 // A job's turn ends after this many bytes. A change of the job costs a step tag.
 constexpr std::size_t kTurnBytes = 8 << 10;
 
-// Holds the head of nearly any step record.
-constexpr std::size_t kStackHeadBytes = 256;
+// The parts of a head up to this size are joined, which is faster than hashing them one by one.
+constexpr std::size_t kStackHeadBytes = 4 << 10;
 
 }  // namespace
 
 void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
                      const HashedBytes& payload) {
   Bucket& bucket = OpenBucket(attributes);
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
-  std::array<std::uint8_t, kStackHeadBytes> stack_buffer;
-  ByteView head = *parts.begin();
-  if (parts.size() > 1) {
-    const std::size_t head_size = GetTotalSize(parts);
-    std::uint8_t* end = stack_buffer.data();
-    if (head_size > kStackHeadBytes) {
-      thread_local Bytes buffer;
-      buffer.resize(std::max(buffer.size(), head_size));
-      end = buffer.data();
-    }
-    head = {end, head_size};
-    for (const ByteView part : parts) end = CopyBytes(part, end);
-  }
-  const std::uint32_t size = head.size() + payload.bytes.size();
+  const std::size_t head_size = GetTotalSize(parts);
+  const std::uint32_t size = head_size + payload.bytes.size();
   HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
-  bucket.entries.Push({HashRecord(head, payload), size, attributes.category,
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
+  std::array<std::uint8_t, kStackHeadBytes> buffer;
+  const ByteView joined_head(buffer.data(), std::min(head_size, kStackHeadBytes));
+  std::span<const ByteView> head = parts;
+  if (parts.size() > 1 && head_size <= kStackHeadBytes) {
+    std::uint8_t* end = buffer.data();
+    for (const ByteView part : parts) end = CopyBytes(part, end);
+    head = {&joined_head, 1};
+  }
+  const std::uint64_t head_hash = head.size() == 1 ? HashBytes(head[0]) : HashParts(head);
+  bucket.entries.Push({HashRecord(head_hash, payload), size, attributes.category,
                        attributes.outlives_epoch, attributes.allows_detour,
                        attributes.wakes_receiver});
-  bucket.bytes.Append(head, bypasses_cache_);
+  for (const ByteView part : head) bucket.bytes.Append(part, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
 }

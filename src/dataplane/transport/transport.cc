@@ -91,13 +91,16 @@ void Transport::SendUnicast(Channel channel, MachineId destination, ByteView mes
 }
 
 void Transport::SendBackup(JobId job, MachineId destination, ByteView message,
-                           std::span<const Port> path) {
+                           std::span<const Port> path, ByteView suffix) {
   const BackupHeader header{job};
-  SendRouted(Channel::kBackup, destination, path, ViewAsBytes(header), message);
+  if (suffix.empty())
+    return SendRouted(Channel::kBackup, destination, path, ViewAsBytes(header), message);
+  SendRouted(Channel::kBackup, destination, path,
+             ConcatenateBytes({{ViewAsBytes(header), message}}), suffix);
 }
 
 void Transport::SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
-                           ByteView channel_header, ByteView message) {
+                           ByteView prefix, ByteView message) {
   if (!is_member_) return;
   if (destination == machine_) {
     local_messages_.push_back({channel, Bytes(message.begin(), message.end())});
@@ -110,13 +113,12 @@ void Transport::SendRouted(Channel channel, MachineId destination, std::span<con
     shortest_path = unicast_paths_->GetPath(destination);
     path = shortest_path;
   }
-  const std::size_t size =
-      sizeof(RoutedHeader) + path.size() + channel_header.size() + message.size();
+  const std::size_t size = sizeof(RoutedHeader) + path.size() + prefix.size() + message.size();
   ForwardRouted({.header = {RecordType::kRouted, size},
                  .sender = machine_,
                  .channel = channel,
                  .hop_count = static_cast<std::uint16_t>(path.size())},
-                path, channel_header, nullptr, message);
+                path, prefix, nullptr, message);
 }
 
 void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,

@@ -79,8 +79,9 @@ class Transport {
   // `channel` must not be kBackup.
   void SendUnicast(Channel channel, MachineId destination, ByteView message,
                    std::span<const Port> path = {});
-  // Like SendUnicast on Channel::kBackup, in the turns of `job`.
-  void SendBackup(JobId job, MachineId destination, ByteView message, std::span<const Port> path);
+  // Like SendUnicast on Channel::kBackup, in the turns of `job`. `suffix` continues the message.
+  void SendBackup(JobId job, MachineId destination, ByteView message, std::span<const Port> path,
+                  ByteView suffix = {});
   void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
                       RecordParts parts, const HashedBytes& payload);
 
@@ -125,7 +126,7 @@ class Transport {
   void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
   void HandleRouted(ByteView record, StepStream* stream);
   void SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
-                  ByteView channel_header, ByteView message);
+                  ByteView prefix, ByteView message);
   // The record continues with `suffix`; `content` includes the channel's header.
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream,
                      ByteView suffix = {});

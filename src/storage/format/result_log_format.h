@@ -14,6 +14,13 @@ namespace hulmesh {
 
 inline constexpr std::uint32_t kStorageFormatVersion = 2;
 
+// File sizes, and the offsets at which writing starts, are multiples of this.
+inline constexpr std::size_t kDiskBlockBytes = 4096;
+
+[[nodiscard]] constexpr std::uint64_t RoundUpToBlock(std::uint64_t offset) {
+  return (offset + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
 using CopyNumber = std::uint64_t;  // Counts the copies of one directory from 1.
 
 // The payload of the block at the start of a segment.

@@ -17,6 +17,18 @@ std::uint32_t CountMilliseconds(Duration duration) {
 
 }  // namespace
 
+bool BackupHolder::PendingCopy::HasToken(std::uint32_t token_index) const {
+  Require<CorruptData>(token_index < kMaxBatchTokenCount, "token_index={} is outside [0, {})",
+                       token_index, kMaxBatchTokenCount);
+  return ContainsToken(token_bitmap, token_index);
+}
+
+void BackupHolder::PendingCopy::AddToken(std::uint32_t token_index) {
+  ++stored_row_count;
+  if (token_index / 8 >= token_bitmap.size()) token_bitmap.resize(token_index / 8 + 1);
+  token_bitmap[token_index / 8] |= 1U << (token_index % 8);
+}
+
 void BackupHolder::AddRecoveredCopy(const SealRecord& record) {
   copies_[record.seal.call].push_back({.rank = record.seal.rank, .number = record.copy});
 }
@@ -76,18 +88,29 @@ void BackupHolder::HandleReservation(MachineId rank, const BackupReservation& me
 }
 
 void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
-  const std::uint32_t token_index = message.row.token_index;
-  Require<CorruptData>(token_index < kMaxBatchTokenCount, "token_index={} is outside [0, {})",
-                       token_index, kMaxBatchTokenCount);
   PendingCopy* copy = OpenCopy(rank, message.id, message.row_count);
-  if (copy == nullptr || ContainsToken(copy->token_bitmap, token_index)) return;
+  if (copy == nullptr || copy->HasToken(message.row.token_index)) return;
   Require<CorruptData>(copy->stored_row_count < copy->row_count,
                        "the backup of rank={} has more than row_count={} rows", rank,
                        copy->row_count);
   if (!store_.AppendRow(copy->number.value(), message.row)) return RefuseCopy(*copy, message.id);
-  ++copy->stored_row_count;
-  if (token_index / 8 >= copy->token_bitmap.size()) copy->token_bitmap.resize(token_index / 8 + 1);
-  copy->token_bitmap[token_index / 8] |= 1U << (token_index % 8);
+  copy->AddToken(message.row.token_index);
+  SealIfComplete(*copy, message.id);
+}
+
+void BackupHolder::HandleBlock(MachineId rank, const BackupBlock& message) {
+  PendingCopy* copy = OpenCopy(rank, message.id, message.row_count);
+  if (copy == nullptr) return;
+  const std::span<const StoredRow> rows = message.rows->GetRows();
+  const auto is_stored = [&](const StoredRow& row) { return copy->HasToken(row.token_index); };
+  if (copy->stored_row_count + rows.size() > copy->row_count ||
+      std::ranges::any_of(rows, is_stored)) {
+    for (const StoredRow& row : rows) HandleRow(rank, {message.id, message.row_count, row});
+    return;
+  }
+  if (!store_.AppendBlock(copy->number.value(), *message.rows))
+    return RefuseCopy(*copy, message.id);
+  for (const StoredRow& row : rows) copy->AddToken(row.token_index);
   SealIfComplete(*copy, message.id);
 }
 

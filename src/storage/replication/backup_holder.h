@@ -31,6 +31,8 @@ class BackupHolder {
 
   void HandleReservation(MachineId rank, const BackupReservation& message);
   void HandleRow(MachineId rank, const BackupRow& message);
+  // Has the requirements of CopyStore::AppendBlock.
+  void HandleBlock(MachineId rank, const BackupBlock& message);
   void HandleSeal(MachineId rank, const BackupSeal& message);
   void HandleInquiry(MachineId rank, const BackupInquiry& message);
   void HandleProbe(MachineId rank, const BackupProbe& message);
@@ -52,6 +54,10 @@ class BackupHolder {
     bool is_sealed = false;            // In this epoch.
     bool is_in_epoch = false;          // Its source has used it in this epoch.
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
+
+    // Throws CorruptData if the index is out of range.
+    [[nodiscard]] bool HasToken(std::uint32_t token_index) const;
+    void AddToken(std::uint32_t token_index);
   };
   struct Confirmation {
     SyncTicket ticket = 0;

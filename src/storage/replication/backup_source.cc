@@ -35,6 +35,18 @@ int GetProbeBudget(Duration wait) {
 
 }  // namespace
 
+void BackupSource::Backup::CountRow(const StoredRow& row) {
+  HULMESH_CHECK(!HasAllRows(), "the call has more than row_count={} rows", row_count);
+  ++row_count;
+  summary.refused_count += row.refused_slots == 0 ? 0 : 1;
+  summary.digest += row.hash;
+}
+
+void BackupSource::Backup::FreeRows() {
+  messages.clear();
+  blocks.clear();
+}
+
 bool BackupSource::Backup::IsConfirmed() const {
   return !holders.empty() && !is_awaiting_space &&
          std::ranges::all_of(
@@ -217,14 +229,41 @@ std::vector<MachineId> BackupSource::GetBackupHolders(const CallId& call) const 
   return holders;
 }
 
-void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const BackupPaths& paths) {
+BackupSource::Backup* BackupSource::FindOpenBackup(const CallId& call) {
   const auto found = backups_.find(call);
-  if (found == backups_.end() || found->second.failure || found->second.is_abandoned) return;
-  Backup& backup = found->second;
-  HULMESH_CHECK(!backup.HasAllRows(), "the call has more than row_count={} rows", backup.row_count);
-  ++backup.row_count;
-  backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
-  backup.summary.digest += row.hash;
+  if (found == backups_.end() || found->second.failure || found->second.is_abandoned)
+    return nullptr;
+  return &found->second;
+}
+
+void BackupSource::AppendBlock(const CallId& call, ResultBlock block) {
+  Backup* const backup = FindOpenBackup(call);
+  if (backup == nullptr) return;
+  // A path of an earlier epoch may have a link that is down, which would lose the rows.
+  if (block.epoch != peers_.GetEpoch()) block.paths = {};
+  for (const StoredRow& row : block.rows->GetRows()) backup->CountRow(row);
+  backup->blocks.push_back(block.rows);
+  const BackupBlock message{backup->id, backup->description.row_count, std::move(block.rows)};
+  const MachineId machine = peers_.GetMachine();
+  // The local log changes the block, and so precedes the plane that reads it.
+  const auto local = std::ranges::find(backup->holders, machine, &Holder::machine);
+  if (local != backup->holders.end() && local->state == HolderState::kStreaming)
+    local_holder_.HandleBlock(machine, message);
+  for (const Holder& holder : backup->holders) {
+    if (holder.state != HolderState::kStreaming) continue;
+    if (holder.machine != machine) {
+      host_.SendBackupBlock(block.shard_index, holder.machine,
+                            FindPath(block.paths, holder.machine), message);
+    }
+    if (backup->HasAllRows()) SendToHolder(*backup, holder.machine, {}, true);
+  }
+}
+
+void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const BackupPaths& paths) {
+  Backup* const found = FindOpenBackup(call);
+  if (found == nullptr) return;
+  Backup& backup = *found;
+  backup.CountRow(row);
   const BackupRow row_message{backup.id, backup.description.row_count, row};
   const ByteView message = StoreMessage(backup, row_message);
   for (const Holder& holder : backup.holders) {
@@ -263,7 +302,7 @@ void BackupSource::AbandonResults(const CallId& call) {
   if (is_active_ && !backup.IsConfirmed()) CancelHolders(backup);
   if (is_active_ && backup.seal_epoch == peers_.GetEpoch()) {
     backup.is_abandoned = true;
-    backup.messages.clear();
+    backup.FreeRows();
   } else {
     backups_.erase(found);
   }
@@ -411,7 +450,7 @@ void BackupSource::RestoreHolders(Backup& backup) {
   if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
   if (backup.may_get_space) return RequestSpace(backup);
   CancelHolders(backup);
-  backup.messages.clear();
+  backup.FreeRows();
   backup.failure = {
       FailureCode::kNoCapacity,
       fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
@@ -502,6 +541,13 @@ void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView to
       if (ContainsToken(token_bitmap, reader.Take<BackupRow>().row.token_index)) continue;
       SendToHolder(backup, holder, rest.first(rest.size() - reader.GetRemainingBytes().size()),
                    false);
+    }
+  }
+  for (const std::shared_ptr<const RowBlock>& block : backup.blocks) {
+    for (const StoredRow& row : block->GetRows()) {
+      if (ContainsToken(token_bitmap, row.token_index)) continue;
+      const BackupRow message{backup.id, backup.description.row_count, row};
+      SendToHolder(backup, holder, Encode(BackupRow::kType, message), false);
     }
   }
   if (backup.HasAllRows()) SendToHolder(backup, holder, {}, true);

@@ -45,6 +45,7 @@ class BackupSource {
   void BeginResults(const ResultDescription& description);
   [[nodiscard]] std::vector<MachineId> GetBackupHolders(const CallId& call) const;
   void AppendRow(const CallId& call, const StoredRow& row, const BackupPaths& paths);
+  void AppendBlock(const CallId& call, ResultBlock block);
   [[nodiscard]] BackupState GetBackupState(const CallId& call) const;
   [[nodiscard]] std::vector<CallId> TakeChangedCalls();
   void AbandonResults(const CallId& call);
@@ -73,7 +74,8 @@ class BackupSource {
   struct Backup {
     ResultDescription description;
     BackupId id;
-    std::vector<Bytes> messages;  // Whole BackupRow messages, in blocks.
+    std::vector<Bytes> messages;  // The inline shard's rows, as whole BackupRow messages.
+    std::vector<std::shared_ptr<const RowBlock>> blocks;  // The planes' rows.
     std::uint32_t row_count = 0;
     ResultSummary summary;
     std::vector<Holder> holders;
@@ -90,6 +92,8 @@ class BackupSource {
     std::optional<Failure> failure;
     bool is_abandoned = false;
 
+    void CountRow(const StoredRow& row);
+    void FreeRows();
     [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
     [[nodiscard]] bool IsConfirmed() const;
     // Returns the wait for a sync after which a holder is overdue.
@@ -101,6 +105,8 @@ class BackupSource {
     [[nodiscard]] std::vector<MachineId> ListConfirmedHolders() const;
   };
 
+  // Returns nullptr if the call's results have ended or failed.
+  [[nodiscard]] Backup* FindOpenBackup(const CallId& call);
   // Adds holders in `state` until they suffice, first from `preferred_holders`. Returns false if
   // there are not enough usable machines.
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,

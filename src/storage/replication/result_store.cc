@@ -114,6 +114,13 @@ class ReplicatedResultStore final : public ResultStore {
     }
   }
 
+  void HandleBackupBlock(Epoch epoch, MachineId sender, const BackupBlock& block) override {
+    if (epoch != peers_.GetEpoch()) return;
+    if (is_active_ && peers_.IsMember(sender)) return holder_.HandleBlock(sender, block);
+    for (const StoredRow& row : block.rows->GetRows())
+      HandleMessage(sender, Encode(BackupRow::kType, BackupRow{block.id, block.row_count, row}));
+  }
+
   void HandleArchiveResponse(const StoreResponse& response) override {
     archive_.HandleResponse(response);
     ActivateEpoch();
@@ -184,11 +191,10 @@ class ReplicatedResultStore final : public ResultStore {
   void AppendResult(const CallId& call, const TokenResult& result,
                     const BackupPaths& paths) override {
     thread_local Bytes buffer;
-    AppendStoredRow(call, EncodeStoredRow(result, config_.compresses_rows, buffer), paths);
+    source_.AppendRow(call, EncodeStoredRow(result, config_.compresses_rows, buffer), paths);
   }
-  void AppendStoredRow(const CallId& call, const StoredRow& row,
-                       const BackupPaths& paths) override {
-    source_.AppendRow(call, row, paths);
+  void AppendResultBlock(const CallId& call, ResultBlock block) override {
+    source_.AppendBlock(call, std::move(block));
   }
   [[nodiscard]] BackupState GetBackupState(const CallId& call) const override {
     return source_.GetBackupState(call);

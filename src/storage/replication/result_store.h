@@ -22,9 +22,11 @@ namespace hulmesh {
 // CorruptData for a malformed message. Not thread-safe.
 class ResultStore : public ResultWriter {
  public:
-  // Like AppendResult, for a result that a data thread has encoded.
-  virtual void AppendStoredRow(const CallId& call, const StoredRow& row,
-                               const BackupPaths& paths) = 0;
+  // Like AppendResult. The store becomes the only user of the block's rows.
+  virtual void AppendResultBlock(const CallId& call, ResultBlock block) = 0;
+  // Like HandleMessage, for a block that has reached a plane in `epoch`. The store becomes the only
+  // user of its rows.
+  virtual void HandleBackupBlock(Epoch epoch, MachineId sender, const BackupBlock& block) = 0;
 
   // Starts an epoch in which this machine is a member. All messages in flight are lost and all
   // confirmations are void. Nothing is sealed or answered until the registry has reached `epoch`,

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "protocol/store_messages.h"
+#include "storage/replication/storage_messages.h"
 
 namespace hulmesh {
 
@@ -30,6 +31,9 @@ class StorageHost {
   // An empty `path` selects the shortest.
   virtual void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
                           ByteView message) = 0;
+  // Likewise, to ResultStore::HandleBackupBlock, on the connections of the plane `shard_index`.
+  virtual void SendBackupBlock(int shard_index, MachineId destination, std::span<const Port> path,
+                               const BackupBlock& block) = 0;
   // As in NodeEnvironment.
   virtual void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                                  ByteView message) = 0;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/client_messages.h"
+#include "storage/format/row_block.h"
 #include "storage/replication/direct_messages.h"
 
 // The protocol between result stores. A transmission is a StorageMessageType byte and then:
@@ -65,6 +66,23 @@ struct BackupRow {
   std::uint32_t row_count = 0;
   StoredRow row;
   HULMESH_FIELDS(id, row_count, row)
+};
+
+// Results of this machine's rank that one of its planes has encoded.
+struct ResultBlock {
+  int shard_index = 0;
+  std::shared_ptr<RowBlock> rows;
+  Epoch epoch = 0;    // In which `paths` are valid.
+  BackupPaths paths;  // Of the last row.
+};
+
+// Rows that pass between the data threads of two machines. On their connections, its fields are
+// followed by the block's records.
+struct BackupBlock {
+  BackupId id;
+  std::uint32_t row_count = 0;  // Of the whole backup.
+  std::shared_ptr<RowBlock> rows;
+  HULMESH_FIELDS(id, row_count)
 };
 
 // May overtake rows. Answered with kConfirmed.

@@ -64,6 +64,16 @@ class TestStoreCluster {
       cluster_.backup_bytes += message.size();
       cluster_.backup_jobs.insert(job);
     }
+    void SendBackupBlock(int /*shard_index*/, MachineId destination, std::span<const Port> path,
+                         const BackupBlock& block) override {
+      auto& messages = cluster_.messages_;
+      const std::size_t index = cluster_.random() % (messages.size() + 1);
+      BackupBlock copy = block;
+      copy.rows = std::make_shared<RowBlock>(block.rows->GetRecords());
+      messages.insert(messages.begin() + static_cast<std::ptrdiff_t>(index),
+                      {id_, destination, {}, copy});
+      cluster_.block_paths.emplace_back(path.begin(), path.end());
+    }
     void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                            ByteView message) override {
       ++cluster_.direct_request_count;
@@ -262,7 +272,11 @@ class TestStoreCluster {
     bool has_run = DeliverDirectCalls() || !messages_.empty();
     for (const Message& message : std::exchange(messages_, {})) {
       if (const auto& store = machines[message.destination].store) {
-        store->HandleMessage(message.sender, message.bytes);
+        if (message.block.rows) {
+          store->HandleBackupBlock(registry.epoch, message.sender, message.block);
+        } else {
+          store->HandleMessage(message.sender, message.bytes);
+        }
         store->Poll(now);
       }
     }
@@ -339,6 +353,7 @@ class TestStoreCluster {
   bool is_etcd_reachable = true;
   MachineSet drained_machines;  // From the next epoch on.
   std::size_t backup_bytes = 0;
+  std::vector<std::vector<Port>> block_paths;
   std::set<JobId> backup_jobs;
   std::size_t bulk_bytes = 0;
   std::uint64_t direct_request_count = 0;
@@ -353,6 +368,7 @@ class TestStoreCluster {
     MachineId sender = 0;
     MachineId destination = 0;
     Bytes bytes;
+    BackupBlock block;
   };
 
   struct DirectCall {

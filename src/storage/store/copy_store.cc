@@ -116,13 +116,35 @@ CopyNumber CopyStore::BeginUnreservedCopy() {
   return next_copy_++;
 }
 
-bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
+void CopyStore::CheckRowSize(const StoredRow& row) const {
   Require<CorruptData>(row.bytes.size() <= row_bytes_, "a stored row has {} bytes, above {}",
                        row.bytes.size(), row_bytes_);
-  Copy& copy = GetCopy(number);
+}
+
+void CopyStore::UseReservedRow(Copy& copy) {
   const std::uint64_t used_bytes = std::min(copy.reserved_bytes, kRowRecordHeadBytes + row_bytes_);
   copy.reserved_bytes -= used_bytes;
   log_.ReturnSpace(used_bytes);
+}
+
+bool CopyStore::AppendBlock(CopyNumber number, RowBlock& block) {
+  for (const StoredRow& row : block.GetRows()) CheckRowSize(row);
+  Copy& copy = GetCopy(number);
+  if (!log_.AppendInPlace(number, block, copy.rows)) {
+    return std::ranges::all_of(block.GetRows(),
+                               [&](const StoredRow& row) { return AppendRow(number, row); });
+  }
+  for (const StoredRow& row : block.GetRows()) {
+    UseReservedRow(copy);
+    copy.digest += row.hash;
+  }
+  return true;
+}
+
+bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
+  CheckRowSize(row);
+  Copy& copy = GetCopy(number);
+  UseReservedRow(copy);
   EncodeRecord(RowRecord{number, row}, record_);
   const std::optional<RecordLocation> location = log_.AppendRecord(number, record_, copy.wait);
   if (!location) return false;

@@ -36,9 +36,11 @@ class CopyStore {
       std::uint32_t row_count, AllocationWait wait = AllocationWait::kUntilTimeout);
   // Starts a copy that may use the space that reservations leave free, and wait without a limit.
   [[nodiscard]] CopyNumber BeginUnreservedCopy();
-  // Both return false if the disk is full or slow. AppendRow throws CorruptData if the row is too
-  // long.
+  // These three return false if the disk is full or slow. The first two throw CorruptData, and
+  // append nothing, if a row is too long.
   [[nodiscard]] bool AppendRow(CopyNumber number, const StoredRow& row);
+  // No other thread may use `block` yet. The disk may read it later, so it can be appended once.
+  [[nodiscard]] bool AppendBlock(CopyNumber number, RowBlock& block);
   // Requires HasRowsOf. A copy may be sealed again.
   [[nodiscard]] bool SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step);
   // Records the step of a sealed copy. On a full or slow disk that happens later; see
@@ -96,6 +98,8 @@ class CopyStore {
 
   void RecoverCopies();
   [[nodiscard]] Copy& GetCopy(CopyNumber number);
+  void CheckRowSize(const StoredRow& row) const;
+  void UseReservedRow(Copy& copy);
   [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location,
                                    AllocationWait wait);
   [[nodiscard]] bool WriteSeal(Copy& copy, AllocationWait wait = AllocationWait::kNone);

@@ -4,12 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "storage/format/result_log_format.h"
 
 namespace hulmesh {
-
-// File sizes, and the offsets at which writing starts, are multiples of this.
-inline constexpr std::size_t kDiskBlockBytes = 4096;
 
 using SyncId = std::uint64_t;  // Counts the calls of Disk::StartSync from 1.
 
@@ -57,6 +54,9 @@ class Disk {
   virtual void SetWritePosition(const std::string& name, std::uint64_t offset) = 0;
   // Copies `head` and then `tail`, which must end within the file. They may stay in memory.
   virtual void Write(ByteView head, ByteView tail) = 0;
+  // Writes `size` bytes at a position that was just set, and needs a new one afterwards. `size` and
+  // the address of `bytes` are multiples of kDiskBlockBytes, and the bytes no longer change.
+  virtual void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) = 0;
   // Starts to move the written bytes to the device, so that the next sync has less to do.
   virtual void StartWriteBack() = 0;
   // Once the sync is complete, all earlier writes survive a power loss; on a disk that was opened
@@ -77,10 +77,6 @@ template <typename Result>
 // Waits for the device.
 [[nodiscard]] inline Bytes ReadFileContent(Disk& disk, const FileDescription& file) {
   return disk.StartRead(file.name, 0, file.size).get();
-}
-
-[[nodiscard]] constexpr std::uint64_t RoundUpToBlock(std::uint64_t offset) {
-  return (offset + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
 }  // namespace hulmesh

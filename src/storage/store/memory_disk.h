@@ -27,6 +27,9 @@ class MemoryDisk final : public Disk {
   void RemoveFile(const std::string& name) override;
   void SetWritePosition(const std::string& name, std::uint64_t offset) override;
   void Write(ByteView head, ByteView tail) override;
+  void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) override {
+    Write({bytes.get(), size}, {});
+  }
   void StartWriteBack() override {}
   SyncId StartSync(Time now) override;
   [[nodiscard]] SyncId PollSyncs(Time now) override;

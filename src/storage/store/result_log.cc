@@ -138,6 +138,31 @@ std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedR
   return location;
 }
 
+bool ResultLog::AppendInPlace(CopyNumber owner, RowBlock& block,
+                              std::vector<RecordLocation>& locations) {
+  std::shared_ptr<std::uint8_t[]> bytes = block.ShareAlignedRecords();
+  const std::uint64_t begin_offset = RoundUpToBlock(write_offset_);
+  const std::size_t size = RoundUpToBlock(block.GetRecords().size());
+  if (bytes == nullptr || active_segment_ == nullptr || begin_offset + size > active_segment_->size)
+    return false;
+  EncodedRecord record;
+  std::uint32_t offset = begin_offset;
+  for (const StoredRow& row : block.GetRows()) {
+    EncodeRecord(RowRecord{owner, row}, record);
+    SetRecordChecksum(active_segment_->nonce, offset, record);
+    CopyBytes(record.head, bytes.get() + (offset - begin_offset));
+    const auto record_size = static_cast<std::uint32_t>(record.GetSize());
+    locations.push_back({active_id_, std::exchange(offset, offset + record_size), record_size});
+    AddLiveRecord(*active_segment_, owner, record_size);
+  }
+  disk_.SetWritePosition(MakeSegmentName(active_id_), begin_offset);
+  disk_.WriteInPlace(std::move(bytes), size);
+  write_offset_ = begin_offset + size;
+  is_position_set_ = false;
+  buffered_bytes_ = 0;
+  return true;
+}
+
 void ResultLog::RetainRecord(CopyNumber owner, const RecordLocation& location) {
   AddLiveRecord(segments_.at(location.segment), owner, location.size);
 }

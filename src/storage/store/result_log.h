@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "storage/format/result_log_format.h"
+#include "storage/format/row_block.h"
 #include "storage/store/disk.h"
 
 namespace hulmesh {
@@ -67,6 +67,11 @@ class ResultLog {
   // has ended.
   [[nodiscard]] std::optional<RecordLocation> AppendRecord(CopyNumber owner, EncodedRecord& record,
                                                            AllocationWait wait);
+  // Appends the rows of `block` without a copy, adds their locations to `locations`, and changes
+  // their records' heads. Returns false and does nothing if the block is small or does not fit the
+  // current segment.
+  [[nodiscard]] bool AppendInPlace(CopyNumber owner, RowBlock& block,
+                                   std::vector<RecordLocation>& locations);
   void RetainRecord(CopyNumber owner, const RecordLocation& location);
   // The record stays in its file until all that was appended before this call is synced.
   void ReleaseRecord(const RecordLocation& location);
