@@ -85,6 +85,19 @@ def test_all_connections_of_a_link_return_after_a_fault(cluster, fault, repair, 
         assert_results_equal(exchange_until_no_rank_is_lost(client, batches), batches)
 
 
+def test_blocks_written_in_place_survive_a_crash_of_their_source(cluster):
+    """Each data thread fills several blocks. The fetches read the holder's, and then both logs."""
+    with cluster.connect() as client:
+        batches = make_batches(client, 900)
+        step = client.exchange(batches).step
+    with cluster.connect([0]) as client:
+        cluster.inject_fault("kill", machine=3)
+        assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+        cluster.inject_fault("restart", machine=3)
+        wait_for_member_count(cluster, 4)
+        assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+
 def test_link_rate_and_counters_cover_all_connections(run_hulmesh, tmp_path):
     run_hulmesh(
         *("bench", "--torus=2x2x1", "--experts=16", "--top-k=4", "--tokens=500", "--steps=2"),
