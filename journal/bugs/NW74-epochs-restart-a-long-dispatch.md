@@ -1,4 +1,4 @@
-# NW74 (open): repeated epochs keep a long dispatch from finishing
+# NW74: repeated epochs keep a long dispatch from finishing
 
 ## Found by
 
@@ -11,16 +11,16 @@ Changing link rates can start an epoch every 64 s, and so do the same to a longe
 
 ## Cause
 
-`TwoCallSource::EndEpoch` forgets which tokens were delivered, so each epoch sends all unfinished rows again, although their hosts keep them.
+`TwoCallSource::EndEpoch` forgot which tokens were delivered, so each epoch sent all unfinished rows again, although their hosts kept them.
 No token of a two-call step finishes before the barrier. A link's loss starts an epoch even while it is held down, if the members need that link (NW42).
 
 ## Fix
 
-None. The step finishes once the epochs are further apart, for example after the host with the failing links is stopped.
+Two-call relays outlive their epoch, and a source sends again only the attempts that crossed a lost link; see [local repair](../local-repair.md#two-call-steps).
 
 ## Failed attempts
 
-Both were rejected unbuilt:
+Both were rejected unbuilt, while each epoch still voided the relays:
 
 - Counting the deliveries of earlier epochs. A delivery also creates the relays' state for the combine, and shows that the host still has the token.
   The source would have to repeat each token without its row, and with it on request, which needs a new record in the barrier's protocol.
@@ -28,8 +28,8 @@ Both were rejected unbuilt:
 
 ## Cost
 
-None.
+A source keeps the route of each attempt until its step ends.
 
 ## Test
 
-`test_long_dispatch_finishes_while_all_links_of_another_machine_keep_failing` and `RateEpochTest.SomeEpochOutlastsASlowCallOf70Seconds` are expected failures.
+`test_long_dispatch_finishes_while_all_links_of_another_machine_keep_failing` and `TwoCallSourceTest.EpochsThatLoseOtherLinksResendNothing`.

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import hulmesh
 from python_support import (
@@ -47,11 +46,6 @@ def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_faili
         assert_results_equal(future.result(timeout=0), batches, expert_fn=run_scaling_expert)
 
 
-@pytest.mark.xfail(
-    reason="NW74: each epoch makes a dispatch send all of its rows again",
-    raises=TimeoutError,
-    strict=False,
-)
 def test_long_dispatch_finishes_while_all_links_of_another_machine_keep_failing():
     flags = {"experts": 5, "top_k": 1, "expert_mode": "client", "allow_faults": True}
     with (

@@ -23,11 +23,22 @@ class TwoCallHostTest : public testing::Test, public ExchangeCluster, private Re
     host_.SetCaller(kCaller);
   }
 
-  void AddAttempt(std::uint32_t number, SlotMask slots) {
+  // A caller that is the worker has confirmed no expert, so the host rejects all slots.
+  void SetCallerAsWorker(bool is_worker) {
+    auto snapshot = std::make_shared<ForwardingSnapshot>(*context_.snapshot);
+    snapshot->jobs.at(0).serving_client = is_worker ? 1 : 0;
+    context_.snapshot = snapshot;
+  }
+  void AddAttempt(std::uint32_t number, SlotMask slots, Epoch epoch = 1) {
     Bytes route;
     EncodeRoute({{RouteNode{0, slots}}}, std::vector<ExpertId>{0, 1}, std::vector<float>{1, 1},
                 route);
-    relay_.StartToken(number, 0, 0, route, Bytes(config.GetDispatchRowBytes()));
+    RelayListener& listener = *this;
+    const StepTag tag{
+        .job = kJob, .start_position = registry.position, .is_two_call = 1, .epoch = epoch};
+    relays_.try_emplace(epoch, config, 0, tag, context_.transport, context_.router.GetTraffic(),
+                        listener, context_.open_token_count);
+    relays_.at(epoch).StartToken(number, 0, 0, route, Bytes(config.GetDispatchRowBytes()));
   }
   // Each request gets `terms`.
   void AnswerCallersRequests(std::initializer_list<float> terms) {
@@ -66,13 +77,7 @@ class TwoCallHostTest : public testing::Test, public ExchangeCluster, private Re
                         now};
   ExpertHost expert_host_{context_};
   TwoCallHost host_{context_, expert_host_, {kJob, 0}, 0};
-  Relay relay_{config,
-               0,
-               StepTag{.job = kJob, .start_position = registry.position, .is_two_call = 1},
-               context_.transport,
-               context_.router.GetTraffic(),
-               *this,
-               context_.open_token_count};
+  std::map<Epoch, Relay> relays_;
 };
 
 TEST_F(TwoCallHostTest, AnswersTheLatestAttemptIfAnOlderOneArrivesAfterIt) {
@@ -81,6 +86,16 @@ TEST_F(TwoCallHostTest, AnswersTheLatestAttemptIfAnOlderOneArrivesAfterIt) {
   EXPECT_THAT(machines[0].requests, SizeIs(1));
   AnswerCallersRequests({3});
   EXPECT_EQ(sums_[2], 3);
+}
+
+TEST_F(TwoCallHostTest, TakesNoSlotOfAnEarlierEpochAfterARejection) {
+  SetCallerAsWorker(true);
+  AddAttempt(2, 1, /*epoch=*/2);
+  SetCallerAsWorker(false);
+  AddAttempt(1, 1, /*epoch=*/1);
+  EXPECT_THAT(machines[0].requests, SizeIs(0));
+  AddAttempt(3, 2, /*epoch=*/2);
+  EXPECT_THAT(machines[0].requests, SizeIs(1));
 }
 
 TEST_F(TwoCallHostTest, AnswersEachBranchOfARouteThatArrivesTwice) {

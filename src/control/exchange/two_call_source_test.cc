@@ -38,6 +38,15 @@ class TwoCallSourceTest : public testing::Test, public ExchangeCluster {
     EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
     EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
   }
+  void BeginEpochAfterLoss(LinkId link) {
+    GetExchange(0).SetLinks({{{link, registry.epoch}}});
+    BeginEpoch();
+    RunUntilIdle();
+  }
+  // Under this policy, an attempt has one record for each host.
+  [[nodiscard]] std::uint64_t CountSentRecords() const {
+    return networks[0].machines[0].transport->GetByteCounts(0).dispatch_record_count;
+  }
 };
 
 TEST_F(TwoCallSourceTest, HoldsTokenThatOvertakesTheHostsSubmitAndNeverGivesItToTheWorker) {
@@ -113,19 +122,42 @@ TEST_F(TwoCallSourceTest, DiscardsHeldTokensOfAnEarlierStart) {
   ExpectResult({0, 13});
 }
 
-TEST_F(TwoCallSourceTest, KeepsRequestsAndRepliesAcrossEpochs) {
+TEST_F(TwoCallSourceTest, EpochsThatLoseOtherLinksResendNothing) {
   SubmitAtHosts();
+  const std::uint64_t record_count = CountSentRecords();
   BeginEpoch();
   EXPECT_FALSE(GetExchange(0).GetSourceState(kCall).is_delivered);
   RunUntilIdle();
   PassBarrier();
+  AnswerRequests({1});
+  BeginEpochAfterLoss(MakeLinkId(5, 0));
+  AnswerRequests({3});
+  ExpectResult({0, 31});
+  EXPECT_EQ(CountSentRecords(), record_count);
+}
+
+TEST_F(TwoCallSourceTest, KeepsRequestsAndRepliesForATokenThatCrossedALoss) {
+  SubmitAtHosts();
+  const std::uint64_t record_count = CountSentRecords();
+  BeginEpochAfterLoss(MakeLinkId(2, 0));
+  PassBarrier();
   EXPECT_THAT(machines[1].requests, SizeIs(1));
   AnswerRequests({1});
-  BeginEpoch();
-  RunUntilIdle();
+  BeginEpochAfterLoss(MakeLinkId(2, 0));
   EXPECT_THAT(machines[1].requests, IsEmpty());
   AnswerRequests({3});
   ExpectResult({0, 31});
+  EXPECT_EQ(CountSentRecords(), 3 * record_count);
+}
+
+TEST_F(TwoCallSourceTest, MovesTheSlotOfARankThatIsLostBetweenTwoRounds) {
+  SubmitAtHosts();
+  BeginEpoch();
+  LoseRank(3);
+  RunUntilIdle();
+  PassBarrier();
+  AnswerRequests({1, 3, 4});
+  ExpectResult({0, 41});
 }
 
 TEST_F(TwoCallSourceTest, KeepsTheOldPlacementAcrossEpochsUntilItsTokensAreFinished) {

@@ -25,8 +25,11 @@ class RetainedRequest {
   }
   // Takes the fields of an ExpertReply. Does nothing if the request is answered.
   void SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing = false);
-  // All relays are about to be destroyed.
-  void ClearAttempts() { attempts_.clear(); }
+  // The relays of the epochs before `epoch` are about to be destroyed.
+  void RemoveEarlierAttempts(Epoch epoch) {
+    std::erase_if(attempts_,
+                  [&](const Attempt& attempt) { return attempt.relay->GetTag().epoch < epoch; });
+  }
 
  private:
   // A relay's entry that waits for some of the slots. A route can reach a machine on several

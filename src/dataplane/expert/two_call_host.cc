@@ -61,6 +61,13 @@ void TwoCallHost::HandleSnapshotChanged() {
 }
 
 Delivery TwoCallHost::AddToken(const ExpertWork& work) {
+  const Delivery delivery = AddAttempt(work);
+  if (delivery.accepted_slots != GetSlotMask(work.slots))
+    rejection_epoch_ = std::max(rejection_epoch_, work.relay->GetTag().epoch);
+  return delivery;
+}
+
+Delivery TwoCallHost::AddAttempt(const ExpertWork& work) {
   const LogPosition start_position = work.relay->GetTag().start_position;
   const SlotMask slots = GetSlotMask(work.slots);
   if (!TakesTokens(start_position)) {
@@ -93,6 +100,7 @@ Delivery TwoCallHost::AdmitSlots(const ExpertWork& work) {
   const SlotMask slots = GetSlotMask(work.slots);
   if (state_ == State::kCombining) return {0, slots, slots};
   if (state_ == State::kWithoutCaller) return {0, slots};
+  if (work.relay->GetTag().epoch < rejection_epoch_) return {};
   const ForwardingSnapshot& snapshot = *context_.snapshot;
   // The caller is not known yet.
   if (state_ == State::kAwaitingCaller && snapshot.log_position < start_position_) return {};
@@ -150,8 +158,8 @@ void TwoCallHost::RecordComputeTime() {
   context_.RecordComputedRows(row_count, (context_.now - *start_time) / context_.sharing_count);
 }
 
-void TwoCallHost::EndEpoch() {
-  for (Request& request : requests_) request.ClearAttempts();
+void TwoCallHost::RemoveEarlierAttempts(Epoch epoch) {
+  for (Request& request : requests_) request.RemoveEarlierAttempts(epoch);
 }
 
 void TwoCallHost::FailOpenRequests() {

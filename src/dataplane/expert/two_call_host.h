@@ -10,8 +10,8 @@ namespace hulmesh {
 
 // Gives the tokens of one two-call step to this rank's own caller, and never to the worker. The
 // caller sees each slot of a token once, so requests and replies are kept for the tokens that their
-// sources send again: in a new epoch, or after the loss of another host. A caller that is the
-// worker gets only the slots of experts that it has confirmed.
+// sources send again: around a lost or unresponsive link, or after the loss of another host. A
+// caller that is the worker gets only the slots of experts that it has confirmed.
 class TwoCallHost {
  public:
   // Below the shard's index, a request id has the host's number, and then 32 bits of index.
@@ -41,8 +41,8 @@ class TwoCallHost {
   // Has the contract of RelayListener::RunExperts.
   [[nodiscard]] Delivery AddToken(const ExpertWork& work);
   void HandleReply(ConnectionId connection, const ExpertReply& reply);
-  // All relays are about to be destroyed.
-  void EndEpoch();
+  // The relays of the epochs before `epoch` are about to be destroyed.
+  void RemoveEarlierAttempts(Epoch epoch);
 
  private:
   static constexpr std::uint32_t kNoRequest = UINT32_MAX;
@@ -53,6 +53,7 @@ class TwoCallHost {
     std::uint32_t next_index = kNoRequest;  // Of a request for other slots of the token.
   };
 
+  [[nodiscard]] Delivery AddAttempt(const ExpertWork& work);
   // Returns what becomes of slots for which there is no request yet.
   [[nodiscard]] Delivery AdmitSlots(const ExpertWork& work);
   // The caller may return a term for each slot, and their sum then waits for its link.
@@ -72,7 +73,10 @@ class TwoCallHost {
   const std::uint32_t number_;
   State state_ = State::kAwaitingCaller;
   ConnectionId connection_ = 0;
-  LogPosition start_position_ = 0;        // Of the tokens in `first_indexes_`.
+  LogPosition start_position_ = 0;  // Of the tokens in `first_indexes_`.
+  // The latest epoch of an attempt that was rejected. Its source may have moved that slot, so an
+  // earlier attempt, which it no longer awaits, must not add a request for it.
+  Epoch rejection_epoch_ = 0;
   std::deque<Bytes> held_messages_;       // For the caller that is awaited.
   LogPosition held_change_position_ = 0;  // Of the placement, at the first of them.
   std::vector<Request> requests_;

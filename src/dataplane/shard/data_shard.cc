@@ -191,9 +191,8 @@ StepProgress DataShard::GetProgress() const {
 // The relays of the other epochs are closed, or were those of another process. A new one would take
 // their answers for its own entries.
 StepStream* DataShard::FindOrOpenStream(const StepTag& tag) {
-  const Epoch epoch = context_.transport.GetEpoch();
-  const Epoch oldest_epoch = tag.is_two_call != 0 ? epoch : context_.transport.GetAdmissionEpoch();
-  if (tag.epoch < oldest_epoch || tag.epoch > epoch) return nullptr;
+  const Transport& transport = context_.transport;
+  if (tag.epoch < transport.GetAdmissionEpoch() || tag.epoch > transport.GetEpoch()) return nullptr;
   Step* step = FindOrOpenStep(tag.GetCall());
   if (step == nullptr || tag.epoch < step->GetOldestEpoch()) return nullptr;
   return &step->OpenRelay(tag).GetStream();

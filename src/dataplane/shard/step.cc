@@ -27,7 +27,6 @@ void Step::CloseRelays(Predicate is_closed) {
   relays_.remove_if([&](const Relay& relay) {
     if (!is_closed(relay.GetTag())) return false;
     expert_host_.CancelRequests(relay);
-    AddLinkLoads(relay, earlier_link_loads_);
     return true;
   });
 }
@@ -88,13 +87,12 @@ void Step::HandleCallerReply(ConnectionId connection, const ExpertReply& reply) 
 
 void Step::EndEpoch() {
   if (source_) source_->EndEpoch();
-  if (two_call_host_) two_call_host_->EndEpoch();
-  CloseRelays([](const StepTag& tag) { return tag.is_two_call != 0; });
   for (Relay& relay : relays_) relay.MoveOpenTokenCount(context_.earlier_open_token_count);
 }
 
 void Step::CloseEarlierRelays() {
   oldest_epoch_ = context_.transport.GetEpoch();
+  if (two_call_host_) two_call_host_->RemoveEarlierAttempts(oldest_epoch_);
   CloseRelays([&](const StepTag& tag) { return tag.epoch < oldest_epoch_; });
   expert_host_.CancelRetainedRequests(call_);
 }
@@ -113,7 +111,7 @@ bool Step::HasOpenWorkerRequests() const {
 }
 
 StepTelemetry Step::GetTelemetry() const {
-  StepTelemetry telemetry{earlier_link_loads_};
+  StepTelemetry telemetry;
   for (const Relay& relay : relays_) AddLinkLoads(relay, telemetry.links);
   for (std::size_t expert = 0; expert < expert_counts_.size(); ++expert) {
     if (expert_counts_[expert] == 0) continue;

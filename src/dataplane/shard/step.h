@@ -67,8 +67,7 @@ class Step final : private RelayListener {
   ExpertHost& expert_host_;
   TwoCallSteps& two_call_steps_;
   const CallId call_;
-  std::list<Relay> relays_;                                // One for each tag.
-  std::array<LinkLoad, kPortCount> earlier_link_loads_{};  // Of the closed relays.
+  std::list<Relay> relays_;  // One for each tag.
   Epoch oldest_epoch_ = 0;
   std::unique_ptr<Source> source_;
   std::unique_ptr<TwoCallHost> two_call_host_;

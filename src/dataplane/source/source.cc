@@ -1,7 +1,6 @@
 #include "dataplane/source/source.h"
 
 #include "dataplane/expert/expert_batcher.h"
-#include "dataplane/relay/route_codec.h"
 
 namespace hulmesh {
 namespace {
@@ -20,7 +19,8 @@ Source::Source(ShardContext& context, shard_command::OpenSource command)
       worker_deadline_(command.worker_deadline),
       batch_(std::move(command.batch)),
       is_unfinished_(batch_->GetTokenCount()),
-      unfinished_count_(command.token_indexes.size()) {
+      unfinished_count_(command.token_indexes.size()),
+      attempts_(batch_->GetTokenCount()) {
   for (const std::uint32_t token_index : command.token_indexes) is_unfinished_[token_index] = true;
 }
 
@@ -42,7 +42,8 @@ bool Source::IsSendingThrough(const Relay& relay) const {
 
 void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   if (HasEnded()) return;
-  PrepareRound(command.epoch);
+  for (const std::uint32_t token_index : ListLostTokens(command.epoch))
+    attempts_.SetStage(token_index, Stage::kIdle);
   const PlacementSnapshot& placement = *context_.snapshot->placement;
   round_ =
       std::make_unique<Round>(Round{&relay, context_.now, unfinished_count_, placement.version});
@@ -54,7 +55,7 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   round.token_indexes.reserve(unfinished_count_);
   round.expert_ids.reserve(std::size_t{unfinished_count_} * context_.config.top_k);
   for (std::uint32_t token_index = 0; token_index < is_unfinished_.size(); ++token_index) {
-    if (IsFinished(token_index) || IsInFlight(token_index)) continue;
+    if (IsFinished(token_index) || attempts_.IsInFlight(token_index)) continue;
     round.token_indexes.push_back(token_index);
     std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
   }
@@ -72,6 +73,14 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   ConstrainRound(round.token_indexes, request);
   round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
                                             context_.now);
+  HandlePendingChanged();
+}
+
+void Source::EndEpoch() {
+  if (round_ == nullptr) return;
+  for (const auto& [time, token_index] : round_->retries)
+    attempts_.SetStage(token_index, Stage::kIdle);
+  round_.reset();
 }
 
 void Source::Poll() {
@@ -89,11 +98,19 @@ void Source::SendDueTokens() {
   thread_local TokenRoute route;
   for (int count = 0; count < kSentTokensPerPoll && IsRunning(); ++count) {
     if (!round.retries.empty() && context_.now >= round.retries.begin()->first) {
-      RetryToken(round.retries.extract(round.retries.begin()).mapped());
+      const std::uint32_t token_index = round.retries.extract(round.retries.begin()).mapped();
+      if (!IsFinished(token_index)) RetryToken(token_index);
     } else if (IsWindowOpen() && context_.now >= round.router->GetNextSendTime()) {
       round.router->RouteNextToken(context_.now, route);
       ++round.routed_count;
-      HandleRoutedToken(round.token_indexes[route.token_index], route);
+      const std::uint32_t token_index = round.token_indexes[route.token_index];
+      if (IsFinished(token_index)) continue;
+      // The round's prices and hosts outlast a suspicion, so its router ignores the suspects.
+      if (IsBlocked(route) || ReachesSuspect(route)) {
+        ScheduleResend(token_index);
+      } else {
+        HandleRoutedToken(token_index, route);
+      }
     } else {
       return;
     }
@@ -118,7 +135,7 @@ std::optional<StepProgress> Source::GetProgress() const {
   // The duration of a two-call step depends on its callers.
   if (!IsRunning() || tag_.is_two_call != 0) return std::nullopt;
   const Duration elapsed_time = context_.now - round_->start_time;
-  const Duration expected_duration = GetExpectedDuration();
+  const Duration expected_duration = round_->router->GetExpectedDuration();
   const std::int64_t finished_count = round_->unfinished_count - unfinished_count_;
   return StepProgress{
       .elapsed_time = elapsed_time,
@@ -138,22 +155,6 @@ BatchRequest Source::MakeRetryRequest(std::uint32_t token_index) const {
           .backup_holders = round_->backup_holders};
 }
 
-void Source::ScheduleRetry(std::uint32_t token_index, Duration delay) {
-  round_->retries.emplace(context_.now + delay, token_index);
-}
-
-void Source::SendToken(std::uint32_t handle, std::uint32_t token_index,
-                       std::span<const RouteNode> nodes) {
-  thread_local Bytes route;
-  EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route,
-              round_->announced_counts);
-  const std::uint8_t progress = round_->routed_count == 0
-                                    ? 0
-                                    : (round_->routed_count - 1) * RecordHeader::kProgressCount /
-                                          round_->token_indexes.size();
-  round_->relay->StartToken(handle, token_index, progress, route, batch_->GetRow(token_index));
-}
-
 void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                          std::span<const PartialSumView> sums, const BackupPaths& backup_paths) {
   HULMESH_CHECK(is_unfinished_[token_index], "token={} is finished twice", token_index);
@@ -167,6 +168,7 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
   if (std::optional<Failure> failure = batch_->UseResultMemory()) return Fail(std::move(*failure));
   is_unfinished_[token_index] = false;
   --unfinished_count_;
+  SetStage(token_index, Stage::kIdle);
   context_.environment.StoreResult(id_, result, backup_paths);
   AppendClientMessage(ResultRow{tag_.index, result}, client_output_);
   if (client_output_.size() >= kClientBatchBytes) FlushClientOutput();

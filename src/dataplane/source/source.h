@@ -7,12 +7,14 @@
 #include "dataplane/api/step_progress.h"
 #include "dataplane/relay/relay.h"
 #include "dataplane/relay/shard_context.h"
+#include "dataplane/source/attempt_table.h"
 
 namespace hulmesh {
 
 // One shard's tokens of this rank in one call. It sends them at the router's pace, and stores and
 // returns their results. Each epoch starts a new round with the tokens that are neither finished
-// nor in flight. The derived types decide what happens while a token is in flight.
+// nor in flight. A token's latest attempt is replaced if it may be lost, or if it crosses an
+// unresponsive link or worker. The derived types choose the hosts, and handle their answers.
 class Source {
  public:
   Source(const Source&) = delete;
@@ -24,7 +26,7 @@ class Source {
   [[nodiscard]] virtual MachineSet FindLoadingHosts() const = 0;
   virtual void HandleBarrier() {}
   virtual void HandleSnapshotChanged() {}
-  virtual void HandleLinksChanged() {}
+  void HandleLinksChanged();
   // Reports the first failure. The source stops in the next Poll.
   void Fail(decltype(shard_event::SourceFailed::cause) cause);
 
@@ -39,7 +41,7 @@ class Source {
   [[nodiscard]] const StepTag& GetTag() const { return tag_; }
   // Requires that the source is not over. `relay` must last until EndEpoch.
   void BeginRound(Relay& relay, shard_command::BeginRound command);
-  virtual void EndEpoch() { round_.reset(); }
+  virtual void EndEpoch();
 
   // True once it has finished or failed, and has freed its input.
   [[nodiscard]] bool IsOver() const { return batch_ == nullptr; }
@@ -50,25 +52,40 @@ class Source {
   [[nodiscard]] std::optional<StepProgress> GetProgress() const;
 
  protected:
+  using Attempt = AttemptTable::Attempt;
+  using Stage = AttemptTable::Stage;
+
   Source(ShardContext& context, shard_command::OpenSource command);
 
-  // Precedes the round of `epoch`, which omits the tokens that are then in flight.
-  virtual void PrepareRound(Epoch /*epoch*/) {}
-  [[nodiscard]] virtual bool IsInFlight(std::uint32_t /*token_index*/) const { return false; }
   // Adds the constraints of the mode to the request for a round's `token_indexes`. Its spans must
   // stay valid until EndEpoch.
   virtual void ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
                               BatchRequest& /*request*/) {}
   [[nodiscard]] virtual bool IsWindowOpen() const { return true; }
-  // Must lead to SendToken or FinishToken. It may take the backup paths of `route`.
+  // Must lead to SendAttempt, ScheduleResend or FinishToken. It may take the paths of `route`.
   virtual void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) = 0;
-  // Sends a token again, at the time that ScheduleRetry has set.
+  // Sends a token again, at the time that ScheduleResend has set.
   virtual void RetryToken(std::uint32_t token_index) = 0;
+  // Routes a further attempt of a token that is in flight, around the suspects where it can.
+  virtual void RouteHedge(std::uint32_t token_index, TokenRoute& route) = 0;
+  // A round has begun, or the table's pending count has become or ceased to be 0.
+  virtual void HandlePendingChanged() {}
 
   [[nodiscard]] ShardContext& GetContext() const { return context_; }
   [[nodiscard]] bool IsFinished(std::uint32_t token_index) const {
     return !is_unfinished_[token_index];
   }
+  [[nodiscard]] bool HasEnded() const { return has_failed_ || unfinished_count_ == 0; }
+  [[nodiscard]] const AttemptTable& GetAttempts() const { return attempts_; }
+  Attempt RemoveAttempt(std::uint32_t handle) { return attempts_.RemoveAttempt(handle); }
+  // The backup paths and the placement of an earlier epoch may no longer exist.
+  [[nodiscard]] bool IsOfThisEpoch(const Attempt& attempt) const {
+    return IsRunning() && attempt.epoch == round_->relay->GetTag().epoch;
+  }
+  [[nodiscard]] const BackupPaths& GetBackupPaths(const Attempt& attempt) const;
+  void SetStage(std::uint32_t token_index, Stage stage);
+  // Between two rounds, the token waits for the next one instead.
+  void ScheduleResend(std::uint32_t token_index, Duration delay = {});
   // Requires an unfinished token, but no round.
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                    std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
@@ -78,18 +95,14 @@ class Source {
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::uint32_t token_index) const {
     return batch_->GetExpertIds(token_index);
   }
-  [[nodiscard]] Duration GetExpectedDuration() const {
-    return round_->router->GetExpectedDuration();
-  }
-  [[nodiscard]] Epoch GetEpoch() const { return round_->relay->GetTag().epoch; }
+  [[nodiscard]] bool IsLongStep() const;
   [[nodiscard]] Time GetWorkerDeadline() const { return worker_deadline_; }
   // True if the router has returned each token of this round.
   [[nodiscard]] bool AreTokensRouted() const;
   // Returns the request for a retry, on the current placement.
   [[nodiscard]] BatchRequest MakeRetryRequest(std::uint32_t token_index) const;
-  void ScheduleRetry(std::uint32_t token_index, Duration delay);
   // The relay may call HandleTokenComplete or HandleTokenDelivered before this returns.
-  void SendToken(std::uint32_t handle, std::uint32_t token_index, std::span<const RouteNode> nodes);
+  void SendAttempt(std::uint32_t token_index, TokenRoute& route);
   void MarkChanged() { context_.changed_calls.push_back(tag_.GetCall()); }
 
  private:
@@ -108,8 +121,12 @@ class Source {
     std::multimap<Time, std::uint32_t> retries;
   };
 
-  [[nodiscard]] bool HasEnded() const { return has_failed_ || unfinished_count_ == 0; }
   void SendDueTokens();
+  // Returns the tokens whose latest attempt precedes `epoch` and may have lost a record.
+  [[nodiscard]] std::vector<std::uint32_t> ListLostTokens(Epoch epoch) const;
+  // True if the route has an unresponsive link, or a worker that it needs is unresponsive.
+  [[nodiscard]] bool IsBlocked(const TokenRoute& route) const;
+  [[nodiscard]] bool ReachesSuspect(const TokenRoute& route) const;
   void FlushClientOutput();
 
   ShardContext& context_;
@@ -120,6 +137,7 @@ class Source {
   std::shared_ptr<const SourceBatch> batch_;
   std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
   std::uint32_t unfinished_count_;
+  AttemptTable attempts_;
   bool has_failed_ = false;
   std::unique_ptr<Round> round_;
   // Of the first round.

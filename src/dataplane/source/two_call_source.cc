@@ -14,7 +14,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 
 shard_event::SourceProgress TwoCallSource::DescribeProgress() const {
   shard_event::SourceProgress progress = Source::DescribeProgress();
-  progress.is_delivered = IsRunning() && AreTokensRouted() && undelivered_count_ == 0;
+  progress.is_delivered = IsDelivered();
   progress.job_version = job_version_.value_or(0);
   progress.has_missed_barrier = has_missed_barrier_;
   return progress;
@@ -23,79 +23,81 @@ shard_event::SourceProgress TwoCallSource::DescribeProgress() const {
 MachineSet TwoCallSource::FindLoadingHosts() const {
   MachineSet hosts;
   for (const auto& [token_index, rejected] : rejected_tokens_) {
-    const Stage stage = tokens_[token_index].stage;
+    const Stage stage = GetAttempts().GetStage(token_index);
     if (stage == Stage::kScheduled || stage == Stage::kSent) hosts = hosts | rejected.awaited_hosts;
   }
   return hosts;
 }
 
 void TwoCallSource::HandleBarrier() {
-  if (std::exchange(has_passed_barrier_, true) || !IsRunning()) return;
-  for (std::uint32_t token_index = 0; token_index < tokens_.size(); ++token_index) {
+  if (std::exchange(has_passed_barrier_, true)) return;
+  for (std::uint32_t token_index = 0; token_index < tokens_.size() && !HasEnded(); ++token_index) {
     const SlotMask slots = tokens_[token_index].unavailable_slots;
-    if (slots != 0) CompleteToken(token_index, slots, {});
+    if (slots == 0 || !GetAttempts().IsInFlight(token_index)) continue;
+    FinishToken(token_index, slots, {},
+                GetBackupPaths(GetAttempts().GetLatestAttempt(token_index)));
   }
 }
 
 void TwoCallSource::HandleSnapshotChanged() {
-  if (!IsRunning() || !UpdateLostHosts() || has_passed_barrier_) return;
+  if (HasEnded() || !job_version_ || !UpdateLostHosts() || has_passed_barrier_) return;
   MarkChanged();
-  for (std::uint32_t token_index = 0; token_index < tokens_.size(); ++token_index) {
-    const Stage stage = tokens_[token_index].stage;
-    if ((stage == Stage::kSent || stage == Stage::kDelivered) && UsesLostHost(token_index)) {
-      ScheduleResend(token_index, {});
-    }
-  }
+  const auto uses_lost_host = [&](const Attempt& attempt) {
+    return UsesLostHost(attempt.route.token_index);
+  };
+  for (const std::uint32_t token_index : GetAttempts().ListTokens(uses_lost_host))
+    ScheduleResend(token_index);
 }
 
+// An attempt has two answers, in any order, and keeps its handle until the source ends.
 void TwoCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const UnavailableSlots> unavailable,
                                         std::span<const PartialSumView> sums) {
-  Token* token = FindToken(handle);
-  if (token == nullptr) return;
-  for (const UnavailableSlots& answer : unavailable) token->unavailable_slots |= answer.slots;
-  if (unavailable.empty() || has_passed_barrier_) {
-    CompleteToken(attempt_tokens_[handle], token->unavailable_slots, sums);
-  }
+  if (!GetAttempts().IsAwaited(handle)) return;
+  const Attempt& attempt = GetAttempts().GetAttempt(handle);
+  SlotMask& slots = tokens_[attempt.route.token_index].unavailable_slots;
+  for (const UnavailableSlots& answer : unavailable) slots |= answer.slots;
+  if (unavailable.empty() || has_passed_barrier_)
+    FinishToken(attempt.route.token_index, slots, sums, GetBackupPaths(attempt));
 }
 
 void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& delivery) {
-  --tokens_[attempt_tokens_[handle]].undelivered_count;
-  Token* token = FindToken(handle);
-  if (token == nullptr) return;
-  if (has_passed_barrier_) return SetStage(*token, Stage::kDelivered);
+  const Attempt& attempt = GetAttempts().GetAttempt(handle);
+  const std::uint32_t token_index = attempt.route.token_index;
+  Token& token = tokens_[token_index];
+  if (IsOfThisEpoch(attempt)) --token.undelivered_count;
+  if (!GetAttempts().IsAwaited(handle)) return;
+  if (has_passed_barrier_) return SetStage(token_index, Stage::kDelivered);
   if (delivery.late_slots != 0 && !was_delivered_) {
     // The token stays unfinished, since its experts have not failed.
     has_missed_barrier_ = true;
     return MarkChanged();
   }
-  const std::uint32_t token_index = attempt_tokens_[handle];
   const std::span<MachineId> hosts = GetSlotHosts(token_index);
   bool is_accepted = true;
   for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     if (hosts[slot] == kNoMachine || ((delivery.accepted_slots >> slot) & 1U) != 0) continue;
-    // The host may yet accept the slot of that attempt.
-    if (token->has_older_attempt) return ScheduleResend(token_index, kMinRetryDelay);
+    // The rejection may be due to the attempt's age, or to a placement that has been retired.
+    if (!IsOfThisEpoch(attempt)) return ScheduleResend(token_index);
+    // The host may yet accept the slot of that attempt. It now rejects those of earlier epochs.
+    if (token.has_older_attempt) return ScheduleResend(token_index, kMinRetryDelay);
     rejected_tokens_[token_index].rejections.push_back(
         {slot, std::exchange(hosts[slot], kNoMachine),
          ((delivery.failed_slots >> slot) & 1U) != 0});
     is_accepted = false;
   }
-  if (is_accepted) return SetStage(*token, Stage::kDelivered);
-  ScheduleResend(token_index, {});
+  if (is_accepted) return SetStage(token_index, Stage::kDelivered);
+  ScheduleResend(token_index);
 }
 
 void TwoCallSource::EndEpoch() {
   Source::EndEpoch();
-  tokens_.clear();
+  for (Token& token : tokens_) token.undelivered_count = 0;
   rejected_tokens_.clear();
-  attempt_tokens_.clear();
-  undelivered_count_ = 0;
 }
 
 void TwoCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
                                    BatchRequest& request) {
-  tokens_.resize(GetTokenCount());
   UpdateLostHosts();
   // A slot whose only hosts are avoided is routed to one, and then refused by RetryToken.
   request.avoided_hosts = lost_hosts_;
@@ -119,28 +121,31 @@ void TwoCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
 void TwoCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {
   const ShardContext& context = GetContext();
   Token& token = tokens_[token_index];
-  token.backup_paths = std::move(route.backup_paths);
-  const bool is_retry = token.stage == Stage::kScheduled;
+  const bool is_retry = GetAttempts().GetStage(token_index) == Stage::kScheduled;
   if (route.refused_slots != 0) {
     // The round's router does not know that lost ranks serve nothing, so it may name too few slots.
     if (is_retry) {
-      CompleteToken(token_index, route.refused_slots, {});
+      FinishToken(token_index, route.refused_slots, {}, route.backup_paths);
     } else {
-      ScheduleResend(token_index, {});
+      ScheduleResend(token_index);
     }
     return;
   }
   FindSlotHosts(context.config.topology, context.machine, route.nodes,
                 GetSlotHosts(token_index).data());
   if (!has_passed_barrier_ && UsesLostHost(token_index)) {
-    ScheduleResend(token_index, {});
+    ScheduleResend(token_index);
     return;
   }
-  SetStage(token, Stage::kSent);
+  token.unavailable_slots = 0;
   token.has_older_attempt = token.undelivered_count++ > 0;
-  token.handle = attempt_tokens_.size();
-  attempt_tokens_.push_back(token_index);
-  SendToken(token.handle, token_index, route.nodes);
+  SendAttempt(token_index, route);
+}
+
+void TwoCallSource::RouteHedge(std::uint32_t token_index, TokenRoute& route) {
+  BatchRequest request = MakeRetryRequest(token_index);
+  request.pinned_hosts = GetSlotHosts(token_index);
+  GetContext().router.RouteToken(request, route);
 }
 
 void TwoCallSource::RetryToken(std::uint32_t token_index) {
@@ -194,37 +199,14 @@ bool TwoCallSource::UsesLostHost(std::uint32_t token_index) {
                              [&](MachineId host) { return lost_hosts_.Contains(host); });
 }
 
-TwoCallSource::Token* TwoCallSource::FindToken(std::uint32_t handle) {
-  Token& token = tokens_[attempt_tokens_[handle]];
-  const bool is_in_flight = token.stage == Stage::kSent || token.stage == Stage::kDelivered;
-  return is_in_flight && token.handle == handle ? &token : nullptr;
+bool TwoCallSource::IsDelivered() const {
+  return IsRunning() && AreTokensRouted() && GetAttempts().GetPendingCount() == 0;
 }
 
-void TwoCallSource::SetStage(Token& token, Stage stage) {
-  const auto count_undelivered = [](Stage value) {
-    return value == Stage::kScheduled || value == Stage::kSent ? 1U : 0U;
-  };
-  const std::size_t earlier_count = undelivered_count_;
-  undelivered_count_ += count_undelivered(stage);
-  undelivered_count_ -= count_undelivered(std::exchange(token.stage, stage));
-  if ((earlier_count == 0) == (undelivered_count_ == 0) || !AreTokensRouted()) return;
-  was_delivered_ |= undelivered_count_ == 0;
+void TwoCallSource::HandlePendingChanged() {
+  if (!IsRunning() || !AreTokensRouted()) return;
+  was_delivered_ |= IsDelivered();
   MarkChanged();
-}
-
-void TwoCallSource::ScheduleResend(std::uint32_t token_index, Duration delay) {
-  Token& token = tokens_[token_index];
-  token.unavailable_slots = 0;
-  SetStage(token, Stage::kScheduled);
-  ScheduleRetry(token_index, delay);
-}
-
-void TwoCallSource::CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
-                                  std::span<const PartialSumView> sums) {
-  Token& token = tokens_[token_index];
-  token.unavailable_slots = 0;
-  SetStage(token, Stage::kFinished);
-  FinishToken(token_index, refused_slots, sums, token.backup_paths);
 }
 
 }  // namespace hulmesh

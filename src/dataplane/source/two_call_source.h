@@ -9,14 +9,14 @@ namespace hulmesh {
 // The source of a step whose experts run between the callers' dispatch and combine. Only the host
 // that got a slot has its result, so a token that is sent again keeps its hosts. Before the
 // barrier, the slots that a host rejects and those of a lost rank move to replicas; after it, an
-// unavailable slot is refused.
+// unavailable slot is refused. Only the answers of a token's latest attempt count.
 //
 // A caller may return one term for all slots that it has of a token. So no host may both serve a
 // token and have accepted a slot of it that has moved away.
 class TwoCallSource final : public Source {
  public:
   TwoCallSource(ShardContext& context, shard_command::OpenSource command)
-      : Source(context, std::move(command)) {}
+      : Source(context, std::move(command)), tokens_(GetTokenCount()) {}
 
   [[nodiscard]] shard_event::SourceProgress DescribeProgress() const override;
   [[nodiscard]] MachineSet FindLoadingHosts() const override;
@@ -28,20 +28,11 @@ class TwoCallSource final : public Source {
   void EndEpoch() override;
 
  private:
-  enum class Stage : std::uint8_t {
-    kUnrouted,   // In this round. Also that of a token that was finished before the round.
-    kScheduled,  // For a retry.
-    kSent,
-    kDelivered,
-    kFinished,
-  };
   struct Token {
-    Stage stage = Stage::kUnrouted;
-    std::uint32_t handle = 0;             // Of the latest attempt.
-    SlotMask unavailable_slots = 0;       // Of an attempt that was answered before the barrier.
-    std::uint32_t undelivered_count = 0;  // Of its attempts, including those that are given up.
-    bool has_older_attempt = false;       // That was undelivered when the latest one was sent.
-    BackupPaths backup_paths;
+    SlotMask unavailable_slots = 0;  // Of the latest attempt, if answered before the barrier.
+    // Of its attempts in this epoch, including those that are replaced.
+    std::uint32_t undelivered_count = 0;
+    bool has_older_attempt = false;  // One of those, when the latest attempt was sent.
   };
 
   struct Rejection {
@@ -58,17 +49,14 @@ class TwoCallSource final : public Source {
   void ConstrainRound(std::span<const std::uint32_t> token_indexes, BatchRequest& request) override;
   void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) override;
   void RetryToken(std::uint32_t token_index) override;
+  void RouteHedge(std::uint32_t token_index, TokenRoute& route) override;
+  void HandlePendingChanged() override;
 
   [[nodiscard]] std::span<MachineId> GetSlotHosts(std::uint32_t token_index);
   // Returns true if the job's version has changed.
   bool UpdateLostHosts();
   [[nodiscard]] bool UsesLostHost(std::uint32_t token_index);
-  // Returns the token of an attempt, or nullptr if the attempt is given up.
-  [[nodiscard]] Token* FindToken(std::uint32_t handle);
-  void SetStage(Token& token, Stage stage);
-  void ScheduleResend(std::uint32_t token_index, Duration delay);
-  void CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
-                     std::span<const PartialSumView> sums);
+  [[nodiscard]] bool IsDelivered() const;
 
   bool has_passed_barrier_ = false;
   bool was_delivered_ = false;  // In any round. No barrier that includes this rank precedes that.
@@ -76,12 +64,10 @@ class TwoCallSource final : public Source {
   std::optional<std::uint32_t> job_version_;
   MachineSet lost_hosts_;  // The machines that have at any time had no part in the call.
   std::vector<MachineId> slot_hosts_;  // [token_count, top_k]; kNoMachine if it has no host yet.
+  std::vector<Token> tokens_;
   // Of the current round.
   std::vector<MachineId> pinned_hosts_;
-  std::vector<Token> tokens_;
   std::map<std::uint32_t, RejectedToken> rejected_tokens_;  // By token index.
-  std::vector<std::uint32_t> attempt_tokens_;               // The token index of each handle.
-  std::size_t undelivered_count_ = 0;  // Of the tokens that are kScheduled or kSent.
 };
 
 }  // namespace hulmesh

@@ -1,0 +1,116 @@
+// The methods of Source that send attempts, and replace those that are lost or blocked.
+#include "dataplane/relay/route_codec.h"
+#include "dataplane/source/source.h"
+
+namespace hulmesh {
+namespace {
+
+// A step is long if its links need several round trips of a token.
+constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
+constexpr int kLongStepLatencyCount = 100;
+// The hedges of a shard's sources add at most one in this many tokens, after a burst.
+constexpr std::uint32_t kTokensPerHedge = 128;
+constexpr std::uint32_t kMaxHedgeBurst = 256;
+
+}  // namespace
+
+bool Source::IsLongStep() const {
+  return round_->router->GetExpectedDuration() >=
+         kLongStepDuration + kLongStepLatencyCount * context_.config.link_latency;
+}
+
+void Source::SetStage(std::uint32_t token_index, Stage stage) {
+  const bool had_pending_tokens = attempts_.GetPendingCount() > 0;
+  attempts_.SetStage(token_index, stage);
+  if (had_pending_tokens != (attempts_.GetPendingCount() > 0)) HandlePendingChanged();
+}
+
+void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
+  SetStage(token_index, IsRunning() ? Stage::kScheduled : Stage::kIdle);
+  if (IsRunning()) round_->retries.emplace(context_.now + delay, token_index);
+}
+
+void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
+  context_.hedge_debt -= std::min(context_.hedge_debt, 1U);
+  const LinkSnapshot& links = *context_.snapshot->links;
+  if (!links.unresponsive_links.empty()) {
+    // A holder that the shortest path does not reach in time gets another one beside it.
+    const Topology& topology = context_.config.topology;
+    bool is_path_blocked = false;
+    VisitBackupLinks(topology, context_.machine, route, [&](LinkId link) {
+      is_path_blocked |=
+          links.IsUnresponsive(link) || links.suspects.Contains(topology.GetEndpoint(link).machine);
+    });
+    if (is_path_blocked) route.backup_paths = {};
+  }
+  const std::uint32_t handle =
+      attempts_.AddAttempt({round_->relay->GetTag().epoch,
+                            {token_index, 0, route.nodes, std::move(route.backup_paths)}});
+  SetStage(token_index, Stage::kSent);
+  thread_local Bytes encoded_route;
+  EncodeRoute(route.nodes, GetExpertIds(token_index), batch_->GetWeights(token_index),
+              encoded_route, round_->announced_counts);
+  const std::uint8_t progress = round_->routed_count == 0
+                                    ? 0
+                                    : (round_->routed_count - 1) * RecordHeader::kProgressCount /
+                                          round_->token_indexes.size();
+  round_->relay->StartToken(handle, token_index, progress, encoded_route,
+                            batch_->GetRow(token_index));
+}
+
+const BackupPaths& Source::GetBackupPaths(const Attempt& attempt) const {
+  static const BackupPaths kShortestPaths;
+  return IsOfThisEpoch(attempt) ? attempt.route.backup_paths : kShortestPaths;
+}
+
+// Each loss leads to a new epoch, and until then the routes would cross the same links.
+std::vector<std::uint32_t> Source::ListLostTokens(Epoch epoch) const {
+  return attempts_.ListTokens([&](const Attempt& attempt) {
+    if (attempt.epoch >= epoch) return false;
+    return attempt.epoch < context_.transport.GetAdmissionEpoch() ||
+           HasTreeLink(context_.config.topology, context_.machine, attempt.route, [&](LinkId link) {
+             return context_.snapshot->links->GetLossEpoch(link) >= attempt.epoch;
+           });
+  });
+}
+
+bool Source::IsBlocked(const TokenRoute& route) const {
+  const LinkSnapshot& links = *context_.snapshot->links;
+  if (!links.unresponsive_workers.IsEmpty() && tag_.is_two_call == 0) {
+    std::vector<MachineId> hosts(context_.config.top_k, kNoMachine);
+    FindSlotHosts(context_.config.topology, context_.machine, route.nodes, hosts.data());
+    if (std::ranges::any_of(
+            hosts, [&](MachineId host) { return links.unresponsive_workers.Contains(host); }))
+      return true;
+  }
+  return !links.unresponsive_links.empty() &&
+         HasTreeLink(context_.config.topology, context_.machine, route,
+                     [&](LinkId link) { return links.IsUnresponsive(link); });
+}
+
+bool Source::ReachesSuspect(const TokenRoute& route) const {
+  const MachineSet& suspects = context_.snapshot->links->suspects;
+  const Topology& topology = context_.config.topology;
+  return !suspects.IsEmpty() && HasTreeLink(topology, context_.machine, route, [&](LinkId link) {
+    return suspects.Contains(topology.GetEndpoint(link).machine);
+  });
+}
+
+void Source::HandleLinksChanged() {
+  if (!IsRunning()) return;
+  for (const std::uint32_t token_index : ListLostTokens(round_->relay->GetTag().epoch))
+    ScheduleResend(token_index);
+  // The links limit a long step, so hedges after false reports would multiply its time and load.
+  if (IsLongStep()) return;
+  const auto is_blocked = [&](const Attempt& attempt) { return IsBlocked(attempt.route); };
+  TokenRoute route;
+  for (const std::uint32_t token_index : attempts_.ListTokens(is_blocked)) {
+    if (!IsRunning() || context_.hedge_debt >= kMaxHedgeBurst * kTokensPerHedge) return;
+    RouteHedge(token_index, route);
+    if (route.refused_slots != 0 || IsBlocked(route)) continue;
+    context_.hedge_debt += kTokensPerHedge;
+    HandleRoutedToken(token_index, route);
+  }
+}
+
+}  // namespace hulmesh
