@@ -10,12 +10,19 @@ from pathlib import Path
 
 from .faults import FAULTS
 from .measurement import measure_fault
-from .scenario import WORKLOADS
+from .scenario import MACHINE_COUNT, WORKLOADS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fault", choices=FAULTS, required=True)
+    parser.add_argument(
+        "--machine",
+        type=int,
+        choices=range(1, MACHINE_COUNT),
+        metavar=f"1-{MACHINE_COUNT - 1}",
+        help="replaces the hot expert's machine as the target, and its link with that to the root",
+    )
     parser.add_argument("--workload", choices=WORKLOADS, default="decode")
     parser.add_argument("--replicas", type=int, choices=(1, 2), default=2)
     parser.add_argument("--seconds", type=float, default=6, help="duration of the fault")
@@ -25,7 +32,7 @@ def main() -> int:
     workload = WORKLOADS[options.workload]
     link_rate = options.link_rate or workload.link_rate
     report = measure_fault(
-        options.fault, workload.jobs, options.replicas, link_rate, options.seconds
+        options.fault, options.machine, workload.jobs, options.replicas, link_rate, options.seconds
     )
     options.json.write_text(json.dumps(report, indent=2))
     if mismatch_count := report["summary"]["mismatch_count"]:

@@ -28,6 +28,7 @@ class PassRecord:
     start_time: float
     end_time: float
     max_step_seconds: float  # The `synchronize` counts as a step.
+    max_step_end_time: float
     has_failed: bool
     verified_count: int = 0
     refused_count: int = 0
@@ -47,7 +48,7 @@ def run_worker(nodes: hulmesh.LocalCluster, ranks: list[int], slowdown: ctypes.c
     ).serve()
 
 
-def make_step(job: Job, layer: int, has_workers: bool) -> tuple[dict[int, Any], dict[int, Any]]:
+def make_step(job: Job, layer: int, is_identity: bool) -> tuple[dict[int, Any], dict[int, Any]]:
     """Returns each rank's batch, and its expected output."""
     generator = np.random.default_rng(layer)
     token_count = min(len(job.ranks) * job.token_count, MAX_DISTINCT_TOKEN_COUNT)
@@ -58,7 +59,7 @@ def make_step(job: Job, layer: int, has_workers: bool) -> tuple[dict[int, Any], 
         np.argsort(-scores)[:, :TOP_K] + job.experts.start,
         generator.random((token_count, TOP_K), np.float32),
     )
-    options: dict[str, Any] = {"expert_fn": lambda layer, expert, rows: rows} if has_workers else {}
+    options: dict[str, Any] = {"expert_fn": lambda layer, expert, rows: rows} if is_identity else {}
     expected_rows = reference.run_exchange(*tokens, layer, **options)
     batches, expected_outputs = {}, {}
     for rank in job.ranks:
@@ -68,18 +69,37 @@ def make_step(job: Job, layer: int, has_workers: bool) -> tuple[dict[int, Any], 
     return batches, expected_outputs
 
 
+def submit_two_call_step(
+    client: hulmesh.Client, batches: dict[int, Any], layer: int
+) -> hulmesh.PendingStep:
+    """Applies identity experts between the dispatch and the combine."""
+    handle = client.dispatch(batches, layer, allow_refused=True)
+    terms = {}
+    for rank, received in handle.items():
+        rows, slots = np.nonzero(received.topk_idx >= 0)
+        values = reference.convert_bf16_to_float(np.asarray(received.x)[rows])
+        terms[rank] = reference.round_to_bf16(received.topk_weights[rows, slots, None] * values)
+    return client.submit_combine(terms, handle)
+
+
 def run_pass(client: hulmesh.Client, job: Job, steps: list[tuple[Any, Any]]) -> PassRecord:
     times, results = [time.monotonic()], []
     try:
         for layer, (batches, _) in enumerate(steps):
-            results.append(client.submit(batches, layer, allow_refused=True).get_outputs())
+            step = (
+                submit_two_call_step(client, batches, layer)
+                if job.is_two_call
+                else client.submit(batches, layer, allow_refused=True)
+            )
+            results.append(step.get_outputs())
             times.append(time.monotonic())
         has_failed = bool(client.synchronize())
     except hulmesh.Error as error:
         print(f"job={job.name}: {error!r}", file=sys.stderr)
         has_failed = True
     times.append(time.monotonic())
-    record = PassRecord(times[0], times[-1], float(max(np.diff(times))), has_failed)
+    max_step_seconds, max_step_end_time = max(zip(np.diff(times).tolist(), times[1:], strict=True))
+    record = PassRecord(times[0], times[-1], max_step_seconds, max_step_end_time, has_failed)
     for result, (_, expected_outputs) in zip(results, steps, strict=False):
         for rank in job.ranks:
             if rank in result.lost_ranks:
@@ -101,7 +121,9 @@ def run_job(
     output_path: Path,
 ) -> None:
     """Runs passes until `is_stopping`, and writes one line of JSON for each."""
-    steps = [make_step(job, layer, has_workers) for layer in range(job.layer_count)]
+    steps = [
+        make_step(job, layer, has_workers or job.is_two_call) for layer in range(job.layer_count)
+    ]
     with (
         nodes.connect(job.ranks) as client,
         open(output_path, "w", buffering=1) as file,

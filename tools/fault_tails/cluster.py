@@ -27,6 +27,9 @@ class Cluster:
         self.nodes = nodes
         self.directory = directory
         self.has_workers = has_workers
+        self.target = (scenario.TARGET_MACHINE, scenario.TARGET_DIRECTION)  # Of most faults.
+        self.other_machines: list[int] = []  # Neither the root nor a rank of the first job.
+        self.fault_starts: dict[int, float] = {}  # By machine, of the faults that hit each in turn.
         self.processes: dict[str, multiprocessing.Process] = {}
         self.is_stopping = multiprocessing.RawValue(ctypes.c_bool, False)
         self.worker_slowdown = multiprocessing.RawValue(ctypes.c_double, 1.0)
@@ -87,7 +90,7 @@ def preload_sync_delay(directory: Path) -> None:
 
 @contextlib.contextmanager
 def start_cluster(
-    replica_count: int, link_rate: str, has_workers: bool, has_sync_delay: bool
+    replica_count: int, link_rate: str, has_workers: bool, has_sync_delay: bool, is_two_call: bool
 ) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="hulmesh-") as name:
         if has_sync_delay:
@@ -100,7 +103,7 @@ def start_cluster(
             top_k=scenario.TOP_K,
             hidden=scenario.HIDDEN_SIZE,
             link_rate=link_rate,
-            expert_mode="client" if has_workers else "builtin",
+            expert_mode="client" if has_workers or is_two_call else "builtin",
             allow_faults=True,
         ) as nodes:
             cluster = Cluster(nodes, Path(name), has_workers)

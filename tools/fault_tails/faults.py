@@ -13,17 +13,21 @@ from typing import TYPE_CHECKING
 
 from .scenario import (
     LARGE_JOB,
+    MACHINE_COUNT,
     ROOT_MACHINE,
     TARGET_DIRECTION,
     TARGET_MACHINE,
     TARGET_NEIGHBOR,
     TARGET_PLANE,
     TARGET_WORKER,
+    find_direction_to_root,
 )
 
 # scripts/measure lists the faults without importing `hulmesh`, which belongs to one build.
 if TYPE_CHECKING:
     from .cluster import Cluster
+
+SWEEP_SECONDS = 0.2  # Of each fault that hits all positions in turn, and of the gap after it.
 
 
 def sleep_until(deadline: float) -> None:
@@ -45,6 +49,10 @@ def signal_machines(
         os.kill(process_id, signal_number)
 
 
+def signal_target(signal_number: int, cluster: Cluster, deadline: float) -> None:
+    signal_machines([cluster.target[0]], signal_number, cluster, deadline)
+
+
 def pause_process(process_id: int, duration: float) -> None:
     os.kill(process_id, signal.SIGSTOP)
     time.sleep(duration)
@@ -63,6 +71,26 @@ def repeat_pauses(
         pause_process(process_id, duration)
 
 
+def repeat_target_pauses(duration: float, period: float, cluster: Cluster, deadline: float) -> None:
+    repeat_pauses(cluster.target[0], duration, period, cluster, deadline)
+
+
+def pause_each_machine(cluster: Cluster, deadline: float) -> None:
+    """Stops each machine that is neither the root nor a dependent rank, whatever `deadline`."""
+    for machine in cluster.other_machines:
+        cluster.fault_starts[machine] = time.monotonic()
+        pause_process(cluster.get_process_id(machine), SWEEP_SECONDS)
+        time.sleep(SWEEP_SECONDS)
+
+
+def cut_each_link(cluster: Cluster, deadline: float) -> None:
+    """Cuts each link of the spanning tree, whatever `deadline`."""
+    for machine in range(1, MACHINE_COUNT):
+        cluster.target = (machine, find_direction_to_root(machine))
+        cluster.fault_starts[machine] = time.monotonic()
+        flap_link(SWEEP_SECONDS, 2 * SWEEP_SECONDS, cluster, time.monotonic() + 2 * SWEEP_SECONDS)
+
+
 def pause_after_neighbor(
     machine: int, neighbor: int, duration: float, cluster: Cluster, deadline: float
 ) -> None:
@@ -73,7 +101,8 @@ def pause_after_neighbor(
 
 
 def inject_link_fault(kind: str, cluster: Cluster, deadline: float) -> None:
-    cluster.nodes.inject_fault(kind, machine=TARGET_MACHINE, direction=TARGET_DIRECTION)
+    machine, direction = cluster.target
+    cluster.nodes.inject_fault(kind, machine=machine, direction=direction)
 
 
 def flap_link(duration: float, period: float, cluster: Cluster, deadline: float) -> None:
@@ -85,9 +114,9 @@ def flap_link(duration: float, period: float, cluster: Cluster, deadline: float)
 
 def run_crash_loop(cluster: Cluster, deadline: float) -> None:
     for _ in iterate_periods(1, deadline):
-        signal_machines([TARGET_MACHINE], signal.SIGKILL, cluster, deadline)
+        signal_target(signal.SIGKILL, cluster, deadline)
         time.sleep(0.2)
-        cluster.nodes.inject_fault("restart", machine=TARGET_MACHINE)
+        cluster.nodes.inject_fault("restart", machine=cluster.target[0])
 
 
 def inject_frequent_faults(cluster: Cluster, deadline: float) -> None:
@@ -130,18 +159,20 @@ def start_large_job(cluster: Cluster, deadline: float) -> None:
 # client-hosted, and one with "disk" loads sync_delay.c into the nodes.
 FAULTS: dict[str, Callable[[Cluster, float], None]] = {
     "none": lambda cluster, deadline: None,
-    "kill": partial(signal_machines, [TARGET_MACHINE], signal.SIGKILL),
-    "pause": partial(signal_machines, [TARGET_MACHINE], signal.SIGSTOP),
-    "pauses_100": partial(repeat_pauses, TARGET_MACHINE, 0.1, 1),
-    "pauses_300": partial(repeat_pauses, TARGET_MACHINE, 0.3, 1),
-    "pauses_500": partial(repeat_pauses, TARGET_MACHINE, 0.5, 1),
-    "pauses_500_of_520": partial(repeat_pauses, TARGET_MACHINE, 0.5, 0.52),
+    "kill": partial(signal_target, signal.SIGKILL),
+    "pause": partial(signal_target, signal.SIGSTOP),
+    "pauses_100": partial(repeat_target_pauses, 0.1, 1),
+    "pauses_300": partial(repeat_target_pauses, 0.3, 1),
+    "pauses_500": partial(repeat_target_pauses, 0.5, 1),
+    "pauses_500_of_520": partial(repeat_target_pauses, 0.5, 0.52),
+    "pause_each_machine": pause_each_machine,
+    "cut_each_link": cut_each_link,
     "cut_link": partial(inject_link_fault, "cut_link"),
     "slow_link": partial(inject_link_fault, "slow_link"),
     "flapping_link_1000": partial(flap_link, 1, 2),
     "flapping_link_300": partial(flap_link, 0.3, 1),
     "crash_loop": run_crash_loop,
-    "slow_machine": partial(repeat_pauses, TARGET_MACHINE, 0.018, 0.02),
+    "slow_machine": partial(repeat_target_pauses, 0.018, 0.02),
     "slow_worker": throttle_worker,
     "worker_pauses_300": partial(repeat_pauses, TARGET_WORKER, 0.3, 1),
     "slow_disk_150": partial(delay_syncs, 150),

@@ -8,7 +8,7 @@ from typing import Any
 from .clients import PassRecord
 from .cluster import Cluster, start_cluster
 from .faults import FAULTS, sleep_until
-from .scenario import LARGE_JOB, Job
+from .scenario import LARGE_JOB, MACHINE_COUNT, ROOT_MACHINE, Job, find_direction_to_root
 
 PASS_TIMEOUT_SECONDS = 90
 BASELINE_SECONDS = 1.5
@@ -49,6 +49,16 @@ def summarize_times(
     }
 
 
+def find_max_steps(passes: list[PassRecord], fault_starts: dict[int, float]) -> dict[int, float]:
+    """Returns the longest step that has ended between each machine's fault and the next one."""
+    max_steps: dict[int, float] = {}
+    for record in passes:
+        machines = [key for key, start in fault_starts.items() if start < record.max_step_end_time]
+        if machines:
+            max_steps[machines[-1]] = max(max_steps.get(machines[-1], 0), record.max_step_seconds)
+    return max_steps
+
+
 def stop_jobs(cluster: Cluster, jobs: Sequence[Job]) -> None:
     """Raises unless each job completes its current pass."""
     cluster.is_stopping.value = True
@@ -60,10 +70,20 @@ def stop_jobs(cluster: Cluster, jobs: Sequence[Job]) -> None:
 
 
 def measure_fault(
-    fault: str, jobs: Sequence[Job], replica_count: int, link_rate: str, fault_seconds: float
+    fault: str,
+    machine: int | None,
+    jobs: Sequence[Job],
+    replica_count: int,
+    link_rate: str,
+    fault_seconds: float,
 ) -> dict[str, Any]:
     """Returns the times of each job, and the counts of all jobs together."""
-    with start_cluster(replica_count, link_rate, "worker" in fault, "disk" in fault) as cluster:
+    with start_cluster(
+        replica_count, link_rate, "worker" in fault, "disk" in fault, jobs[0].is_two_call
+    ) as cluster:
+        if machine is not None:
+            cluster.target = (machine, find_direction_to_root(machine))
+        cluster.other_machines = sorted({*range(MACHINE_COUNT)} - {ROOT_MACHINE, *jobs[0].ranks})
         if cluster.has_workers:
             cluster.start_workers()
         for job in jobs:
@@ -87,6 +107,9 @@ def measure_fault(
             name: summarize_times(passes, baseline_start, fault_start, fault_end)
             for name, passes in job_passes.items()
         },
+        "max_step_seconds_by_machine": find_max_steps(
+            job_passes[jobs[0].name], cluster.fault_starts
+        ),
         "summary": {
             "verified_count": sum(record.verified_count for record in all_passes),
             "refused_count": sum(record.refused_count for record in all_passes),

@@ -2,7 +2,8 @@
 
 The dependent job has its ranks in the planes z=1 and z=3 of a 4x4x4 torus, and its experts in z=1
 to z=3. Its hot expert is on TARGET_MACHINE, which most faults hit. The independent job has all
-ranks and experts in z=0, and so needs no machine or link of TARGET_PLANE.
+ranks and experts in z=0, and so needs no machine or link of TARGET_PLANE. The hosts of a two-call
+job are its ranks, so TARGET_MACHINE only relays its tokens.
 """
 
 from collections.abc import Sequence
@@ -31,6 +32,7 @@ class Job:
     experts: range
     token_count: int  # Per rank and step.
     layer_count: int  # The steps of a pass.
+    is_two_call: bool = False
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,10 @@ WORKLOADS = {
             Job("independent", (1, 4, 10, 15), range(8), 2, LAYER_COUNT),
         ),
     ),
+    "two_call": Workload(
+        "50Mbit",
+        (Job("dependent", (16, 21, 26, 31, *range(48, 64)), range(24, 32), 2, LAYER_COUNT, True),),
+    ),
     "prefill": Workload(
         "10Mbit",
         (
@@ -57,6 +63,18 @@ WORKLOADS = {
         ),
     ),
 }
+
+
+def find_direction_to_root(machine: int) -> str:
+    """Returns the direction of the machine's parent in the spanning tree of a healthy cluster."""
+    parents = {}
+    for axis, stride in (("x", 1), ("y", 4), ("z", PLANE_SIZE)):
+        coordinate = machine // stride % 4
+        if coordinate == 3:
+            parents[machine - 3 * stride] = f"+{axis}"
+        elif coordinate > 0:
+            parents[machine - stride] = f"-{axis}"
+    return parents[min(parents)]
 
 
 def make_placement(replica_count: int) -> list[int]:
