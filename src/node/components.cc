@@ -57,7 +57,7 @@ void TransportAdapter::HandleNeighborMessage(Port port, ByteView message) {
   const ControlMessageType type = GetControlMessageType(message);
   if (type == ControlMessageType::kJobs) {
     const LinkId link = MakeLinkId(node_.state.machine, port);
-    node_.jobs.HandleMessages(node_.state.config.topology.GetEndpoint(link).machine,
+    node_.jobs.HandleMessages(port, node_.state.config.topology.GetEndpoint(link).machine,
                               message.subspan(1));
   } else if (type == ControlMessageType::kDemand) {
     node_.demand_collector.HandleMessage(kNoMachine, message.subspan(1));
@@ -73,7 +73,7 @@ void TransportAdapter::HandleUnicast(Channel channel, MachineId sender, ByteView
   if (channel != Channel::kControl) {
     node_.store->HandleMessage(sender, message);
   } else if (GetControlMessageType(message) == ControlMessageType::kJobs) {
-    node_.jobs.HandleMessages(sender, message.subspan(1));
+    node_.jobs.HandleMessages(std::nullopt, sender, message.subspan(1));
   } else if (GetControlMessageType(message) == ControlMessageType::kDemand) {
     node_.demand_collector.HandleMessage(sender, message.subspan(1));
   } else {
@@ -142,7 +142,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .load_error = std::move(load_state.error),
           .oldest_placement_version = exchange.GetOldestPlacementVersion(),
           .has_step_in_flight = exchange.HasStepInFlight(),
-          .has_undecided_call = exchange.HasSource(),
+          .has_undecided_call = exchange.HasSource() || node_.jobs.IsRelayingCall(),
           .has_slow_call = node_.jobs.HasSlowCall(),
           .is_etcd_short_of_space = node_.store->IsEtcdShortOfSpace(),
           .compute_load = exchange.GetComputeLoad(),

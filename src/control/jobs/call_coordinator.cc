@@ -96,7 +96,7 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& repo
     call->finished = report;
     call->finish_time = now_;
   } else if (!call->failure) {
-    outbox_.to_members.emplace_back(DispatchBarrier{report.call});
+    outbox_.to_members.emplace_back(DispatchBarrier{report.call, report.version});
   }
 }
 

@@ -148,8 +148,7 @@ void CallTracker::EndDelay(const Job& job, JobCalls& job_calls) {
   for (auto& [index, call] : job_calls.calls)
     was_delayed |= std::exchange(call.allows_delay, false);
   if (!was_delayed) return;
-  outbox_.to_root.emplace_back(
-      CommitRequest{{job.id, job_calls.calls.rbegin()->first}, job.version});
+  outbox_.commit_requests.push_back({{job.id, job_calls.calls.rbegin()->first}, job.version});
 }
 
 void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {

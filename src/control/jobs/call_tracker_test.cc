@@ -36,16 +36,16 @@ TEST_F(CallTrackerTest, RequestsACommitOnceWhenTheCallerWaitsForDelayedCalls) {
   EXPECT_TRUE(outbox_.to_root.empty());
   tracker_.HandleMessage(kFirstRank, AwaitOutcomes{});
   tracker_.HandleMessage(kFirstRank, AwaitOutcomes{});
-  ASSERT_EQ(outbox_.to_root.size(), 1);
-  EXPECT_EQ(std::get<CommitRequest>(outbox_.to_root[0]).call.index, 1);
+  ASSERT_EQ(outbox_.commit_requests.size(), 1);
+  EXPECT_EQ(outbox_.commit_requests[0].call.index, 1);
 }
 
 TEST_F(CallTrackerTest, RequestsACommitForACallThatFollowsDelayedOnes) {
   SubmitCall(0, /*allows_delay=*/false);
   SubmitCall(1, /*allows_delay=*/true);
   SubmitCall(2, /*allows_delay=*/false);
-  ASSERT_EQ(outbox_.to_root.size(), 1);
-  EXPECT_EQ(std::get<CommitRequest>(outbox_.to_root[0]).call.index, 2);
+  ASSERT_EQ(outbox_.commit_requests.size(), 1);
+  EXPECT_EQ(outbox_.commit_requests[0].call.index, 2);
 }
 
 TEST_F(CallTrackerTest, HasAFailureAnnouncedAtOnceIfTheRankHasMissedAnEarlierCall) {

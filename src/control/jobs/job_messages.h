@@ -57,7 +57,7 @@ struct CallReport {
 // Measurements: journal/pipelined-layers.md.
 inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(300);
 
-// To the root: a caller now waits for the outcomes of this call and all earlier ones.
+// Up the commit tree: a caller now waits for the outcomes of this call and all earlier ones.
 struct CommitRequest {
   CallId call;
   std::uint32_t version = 0;
@@ -142,7 +142,16 @@ struct CallProgress {
 // From the root to all members.
 struct DispatchBarrier {
   CallId call;
-  HULMESH_FIELDS(call)
+  std::uint32_t version = 0;
+  HULMESH_FIELDS(call, version)
+};
+
+// Goes down the commit tree. The root numbers those of an epoch from 1.
+struct Broadcast {
+  using Content = std::variant<Inquiry, DispatchBarrier, SyncRequest>;
+  std::uint64_t number = 0;
+  Content content;
+  HULMESH_FIELDS(number, content)
 };
 
 struct AttachRequest {
@@ -177,15 +186,16 @@ struct WorkerDetachment {
   bool operator==(const WorkerDetachment&) const = default;
 };
 
-using JobMessage = std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, Inquiry,
-                                CallProgress, DispatchBarrier, AttachRequest, AttachResponse,
-                                RankDetachment, WorkerDetachment, CommitRequest, SyncRequest>;
+using JobMessage = std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest,
+                                CallProgress, AttachRequest, AttachResponse, RankDetachment,
+                                WorkerDetachment, CommitRequest, Broadcast>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {
   std::vector<CallReport> own_reports;
+  std::vector<CommitRequest> commit_requests;
   std::vector<JobMessage> to_root;
-  std::vector<JobMessage> to_members;
+  std::vector<Broadcast::Content> to_members;
   std::vector<std::pair<MachineId, JobMessage>> to_machines;
 };
 

@@ -10,9 +10,9 @@ namespace {
 constexpr std::size_t kMaxBatchBytes = 32 << 10;
 constexpr std::chrono::microseconds kPollInquiryTimeout = std::chrono::seconds(1);
 
-// Passes the encoded batches to `send`, and clears `messages`.
+// Passes the encoded batches to `send`.
 template <typename Send>
-void SendBatches(std::vector<JobMessage>& messages, Send send) {
+void SendBatches(const std::vector<JobMessage>& messages, Send send) {
   Bytes batch;
   for (const JobMessage& message : messages) {
     Writer writer(batch);
@@ -22,7 +22,6 @@ void SendBatches(std::vector<JobMessage>& messages, Send send) {
     send(batch);
     batch.clear();
   }
-  messages.clear();
 }
 
 }  // namespace
@@ -38,7 +37,8 @@ JobService::JobService(const ClusterState& state, const LogLimits& limits, Trans
       calls_(state.machine, state.config, state.registry.jobs, exchange, clients, outbox_, now),
       sessions_(state, calls_, exchange, clients, outbox_, now),
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
-      aggregator_(state.registry.jobs, state.subtree, outbox_),
+      aggregator_(state.machine, state.registry.jobs, outbox_),
+      broadcasts_(state.registry.jobs),
       serving_clock_(limits, state.config.unclaimed_retention) {}
 
 void JobService::HandleCombine(const CallTracker::Caller& caller, const Combine& combine) {
@@ -61,37 +61,46 @@ void JobService::HandleConnectionClosed(ConnectionId connection) {
   notifier_.HandleConnectionClosed(connection);
 }
 
-void JobService::HandleMessages(MachineId sender, ByteView messages) {
+void JobService::HandleMessages(std::optional<Port> port, MachineId sender, ByteView messages) {
   for (Reader reader(messages); !reader.GetRemainingBytes().empty();) {
-    auto message = reader.Take<JobMessage>();
+    ReceivedMessage received{port, sender, reader.Take<JobMessage>()};
     if (state_.IsServing() && early_messages_.empty()) {
-      HandleMessage(sender, message);
+      HandleMessage(std::move(received));
     } else {
-      early_messages_.emplace_back(sender, std::move(message));
+      early_messages_.push_back(std::move(received));
     }
   }
 }
 
-void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
-  const auto handle = [&]<typename Message>(const Message& content) {
+void JobService::HandleMessage(ReceivedMessage received) {
+  const auto handle = [&]<typename Message>(Message& content) {
     if constexpr (std::is_same_v<Message, CallReport>) {
-      AddReport(content);
-    } else if constexpr (std::is_same_v<Message, Inquiry>) {
-      to_children_.push_back(message);
-      AnswerInquiry(content);
-    } else if constexpr (std::is_same_v<Message, DispatchBarrier>) {
-      to_children_.push_back(message);
-      calls_.HandleBarrier(content.call);
-    } else if constexpr (std::is_same_v<Message, SyncRequest>) {
-      to_children_.push_back(message);
-      request_sync_(content.call);
+      if (!received.port) throw CorruptData("a report has come by unicast");
+      aggregator_.AddReport(*received.port, std::move(content), now_);
+    } else if constexpr (std::is_same_v<Message, CommitRequest>) {
+      aggregator_.AddRequest(content);
+    } else if constexpr (std::is_same_v<Message, Broadcast>) {
+      HandleBroadcast(content);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
       sessions_.HandleAttachResponse(content);
     } else if (RootRole* root = FindRootRole()) {
-      root->HandleMessage(sender, content);
+      root->HandleMessage(received.sender, content);
     }
   };
-  std::visit(handle, message);
+  std::visit(handle, received.message);
+}
+
+void JobService::HandleBroadcast(const Broadcast& broadcast) {
+  if (!broadcasts_.AddBroadcast(broadcast)) return;
+  if (const auto* inquiry = std::get_if<Inquiry>(&broadcast.content)) {
+    AnswerInquiry(*inquiry);
+  } else if (const auto* barrier = std::get_if<DispatchBarrier>(&broadcast.content)) {
+    // After a later version, the slots of a lost rank may be on their way to other hosts.
+    const Job* job = state_.registry.jobs.FindJob(barrier->call.job);
+    if (job != nullptr && job->version == barrier->version) calls_.HandleBarrier(barrier->call);
+  } else {
+    request_sync_(std::get<SyncRequest>(broadcast.content).call);
+  }
 }
 
 void JobService::AnswerInquiry(const Inquiry& inquiry) {
@@ -104,13 +113,28 @@ void JobService::AnswerInquiry(const Inquiry& inquiry) {
                         });
 }
 
-void JobService::AddReport(const CallReport& report) {
-  std::optional<CallReport> merged = aggregator_.AddReport(report, now_);
-  if (!merged) return;
-  if (RootRole* root = FindRootRole()) {
-    root->HandleMessage(state_.machine, *merged);
-  } else {
-    to_parent_.emplace_back(std::move(*merged));
+void JobService::SendReports() {
+  const CommitTree& tree = state_.commit_tree;
+  if (std::exchange(tree_version_, state_.commit_tree_version) != state_.commit_tree_version)
+    aggregator_.SetTree(tree, now_);
+  for (CallReport& report : outbox_.own_reports)
+    aggregator_.AddReport(ReportAggregator::kLocalPort, std::move(report), now_);
+  outbox_.own_reports.clear();
+  for (const CommitRequest& request : std::exchange(outbox_.commit_requests, {}))
+    aggregator_.AddRequest(request);
+  const std::vector<JobMessage> messages = aggregator_.TakeMessages();
+  RootRole* root = FindRootRole();
+  if (root == nullptr) {
+    return SendBatches(messages, [&](ByteView batch) {
+      transport_.SendToNeighbor(tree.parent_port.value(), batch, false);
+    });
+  }
+  for (const JobMessage& message : messages) {
+    if (const auto* report = std::get_if<CallReport>(&message)) {
+      root->HandleMessage(state_.machine, *report);
+    } else {
+      root->HandleMessage(state_.machine, std::get<CommitRequest>(message));
+    }
   }
 }
 
@@ -121,7 +145,8 @@ RootRole* JobService::FindRootRole() {
 }
 
 void JobService::HandleRegistryChanged() {
-  aggregator_.DropObsoleteReports();
+  aggregator_.HandleRegistryChanged(now_);
+  broadcasts_.DropDecidedCalls();
   calls_.HandleRegistryChanged();
   sessions_.HandleRegistryChanged();
   are_waiters_outdated_ = true;
@@ -132,9 +157,8 @@ void JobService::HandleEpochEnd() {
   root_.reset();
   outbox_ = {};
   early_messages_.clear();
-  to_parent_.clear();
-  to_children_.clear();
-  aggregator_.Clear();
+  aggregator_.HandleEpochEnd();
+  broadcasts_.HandleEpochEnd();
   calls_.HandleEpochEnd();
   sessions_.HandleEpochEnd();
   notifier_.HandleEpochEnd();
@@ -152,17 +176,16 @@ void JobService::ProposeEntries(std::vector<LogEntry>& entries) {
 void JobService::Poll(Duration scheduling_allowance) {
   sessions_.Poll(scheduling_allowance);
   if (!state_.IsServing()) return;
-  for (const auto& [sender, message] : std::exchange(early_messages_, {})) {
+  for (ReceivedMessage& received : std::exchange(early_messages_, {})) {
     try {
-      HandleMessage(sender, message);
+      HandleMessage(std::move(received));
     } catch (const CorruptData&) {
-      // Its link is no longer known, so it cannot be reset. The call ends at its timeout.
+      // Its frame is gone, so its link is not reset. The call ends at its timeout.
     }
   }
   calls_.Poll();
   if (std::exchange(are_waiters_outdated_, false)) notifier_.UpdateWaiters();
-  for (const CallReport& report : outbox_.own_reports) AddReport(report);
-  outbox_.own_reports.clear();
+  SendReports();
   SendMessages();
 }
 
@@ -172,25 +195,21 @@ void JobService::SendMessages() {
       transport_.SendUnicast(Channel::kControl, machine, batch);
     };
   };
-  // Handled at once, so that a barrier precedes any later log entry on its way down the tree.
-  for (const JobMessage& message : std::exchange(outbox_.to_members, {})) {
-    HandleMessage(state_.machine, message);
+  for (const Broadcast::Content& content : std::exchange(outbox_.to_members, {}))
+    HandleBroadcast({broadcasts_.GetLastNumber() + 1, content});
+  SendBatches(std::exchange(outbox_.to_root, {}), send_to(state_.record.root));
+  for (auto& [machine, message] : std::exchange(outbox_.to_machines, {}))
+    SendBatches({std::move(message)}, send_to(machine));
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (state_.commit_tree.child_subtrees[port].IsEmpty()) continue;
+    SendBatches(broadcasts_.TakeUnsentMessages(port),
+                [&](ByteView batch) { transport_.SendToNeighbor(port, batch, false); });
   }
-  SendBatches(outbox_.to_root, send_to(state_.record.root));
-  for (auto& [machine, message] : std::exchange(outbox_.to_machines, {})) {
-    std::vector<JobMessage> messages{std::move(message)};
-    SendBatches(messages, send_to(machine));
-  }
-  SendBatches(to_parent_, [&](ByteView batch) {
-    transport_.SendToNeighbor(state_.parent_port.value(), batch, false);
-  });
-  SendBatches(to_children_, [&](ByteView batch) {
-    for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, batch, false);
-  });
 }
 
 Time JobService::GetNextDeadline() const {
   if (!state_.IsServing()) return kNever;
+  if (tree_version_ != state_.commit_tree_version) return now_;
   Time deadline = std::min(sessions_.GetNextDeadline(), calls_.GetNextDeadline());
   // A past time means that a transaction is in flight, whose end leads to a poll.
   if (root_ && root_->GetCalls().GetNextDeadline() > now_) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/jobs/broadcast_log.h"
 #include "control/jobs/call_tracker.h"
 #include "control/jobs/client_sessions.h"
 #include "control/jobs/outcome_notifier.h"
@@ -31,8 +32,9 @@ class JobService {
   void HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query);
   void HandleConnectionClosed(ConnectionId connection);
 
-  // Takes a control message of type kJobs, without that byte. Throws CorruptData.
-  void HandleMessages(MachineId sender, ByteView messages);
+  // Takes a control message of type kJobs, without that byte. `port` is set unless `sender` has
+  // sent it by unicast. Throws CorruptData.
+  void HandleMessages(std::optional<Port> port, MachineId sender, ByteView messages);
   void HandleOutcome(const Outcome& outcome) { notifier_.HandleOutcome(outcome); }
   void HandleRegistryChanged();
   void HandleEpochEnd();
@@ -45,11 +47,22 @@ class JobService {
   void AddStatus(ClusterStatus& status) const;
   // True on the root while a rank reports a call as slow.
   [[nodiscard]] bool HasSlowCall() const;
+  // True if the acknowledgement of an undecided call passes through this machine.
+  [[nodiscard]] bool IsRelayingCall() const {
+    return aggregator_.HasPendingCall() || broadcasts_.HasSyncRequest();
+  }
 
  private:
-  void HandleMessage(MachineId sender, const JobMessage& message);
+  struct ReceivedMessage {
+    std::optional<Port> port;
+    MachineId sender = 0;
+    JobMessage message;
+  };
+
+  void HandleMessage(ReceivedMessage received);
+  void HandleBroadcast(const Broadcast& broadcast);
   void AnswerInquiry(const Inquiry& inquiry);
-  void AddReport(const CallReport& report);
+  void SendReports();
   // Returns nullptr unless this machine is the serving root.
   [[nodiscard]] RootRole* FindRootRole();
 
@@ -63,12 +76,12 @@ class JobService {
   ClientSessions sessions_;
   OutcomeNotifier notifier_;
   ReportAggregator aggregator_;
+  BroadcastLog broadcasts_;
   std::optional<RootRole> root_;
   ServingClock serving_clock_;
   // Those of this epoch that arrived before the registry had reached it.
-  std::vector<std::pair<MachineId, JobMessage>> early_messages_;
-  std::vector<JobMessage> to_parent_;
-  std::vector<JobMessage> to_children_;
+  std::vector<ReceivedMessage> early_messages_;
+  std::uint64_t tree_version_ = 0;  // Of the aggregator's tree.
   bool are_waiters_outdated_ = false;
 };
 

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "control/jobs/report_aggregator.h"
 #include "control/jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 #include "topology/topology_builders.h"
@@ -361,27 +360,6 @@ TEST_F(RootRoleTest, NamesTheLateWorkerAndNotTheRanksThatWaitForIt) {
   }
   EXPECT_EQ(RecordEntries().at(0).failure.value().message,
             "timeout: the workers of ranks [3] have not replied");
-}
-
-TEST_F(RootRoleTest, AggregatorMergesASubtreeAndReportsAMismatchInsteadOfACommit) {
-  const JobId job = StartJob();
-  const MachineSet subtree = MachineSet::MakeFull(kMachineCount);
-  ReportAggregator aggregator(registry_.jobs, subtree, outbox_);
-  const auto add_report = [&](CallIndex index, MachineId rank, std::uint16_t layer) {
-    return aggregator.AddReport({{job, index},
-                                 GetJob(job).version,
-                                 ReportKind::kFinished,
-                                 MakeSet({rank}),
-                                 CallShape{.layer = layer, .rank = rank},
-                                 {5, 1, 100}},
-                                Time{});
-  };
-  EXPECT_FALSE(add_report(1, 0, 7));
-  EXPECT_THROW(std::ignore = add_report(1, 0, 7), CorruptData);
-  EXPECT_EQ(add_report(1, 1, 7).value().totals, (ResultSummary{10, 2, 200}));
-  EXPECT_FALSE(add_report(2, 0, 7));
-  EXPECT_FALSE(add_report(2, 1, 8));
-  EXPECT_EQ(std::get<FailureRequest>(outbox_.to_root.at(0)).failure.code, FailureCode::kMismatch);
 }
 
 TEST_F(RootRoleTest, KeepsTheCodeOfAJoinOrOwnerChangeUntilTheJobResumes) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/membership/link_state_database.h"
+#include "control/plane/commit_tree.h"
 #include "control/registry/registry.h"
 #include "topology/cluster_config.h"
 
@@ -44,8 +45,9 @@ struct ClusterState {
   bool is_member = false;
   std::optional<Port> parent_port;
   std::vector<Port> child_ports;
-  std::array<MachineSet, kPortCount> child_subtrees;  // Empty for a port without a child.
-  MachineSet subtree;
+
+  CommitTree commit_tree;
+  std::uint64_t commit_tree_version = 0;  // Increases with each change of it.
 };
 
 }  // namespace hulmesh

@@ -6,6 +6,7 @@
 #include "control/commit/checkpoint_checks.h"
 #include "control/commit/outcome_archive.h"
 #include "control/membership/root_election.h"
+#include "control/plane/suspects.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -259,16 +260,11 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
   state_.is_member = IsAdmitted(state_, record);
   state_.parent_port.reset();
   state_.child_ports.clear();
-  state_.child_subtrees = {};
+  UpdateCommitTree(state_);
   transport_.BeginEpoch(record, state_.is_member);
   if (!state_.is_member) return;
   if (record.root != state_.machine) state_.parent_port = tree.GetParentPort(state_.machine);
   state_.child_ports = tree.GetChildPorts(state_.machine);
-  for (const Port port : state_.child_ports) {
-    state_.child_subtrees[port] = tree.GetSubtree(
-        state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine);
-  }
-  state_.subtree = tree.GetSubtree(state_.machine);
   transport_.SetView(state_.view);
 }
 
@@ -289,6 +285,7 @@ void ControlPlane::UpdateView() {
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
   worker_event_time_ = std::min(worker_event_time_, now_ + kWorkerEventDelay);
+  const bool has_same_suspects = view.unresponsive_links == state_.view.unresponsive_links;
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);
   state_.busy_workers = std::move(busy_workers);
@@ -298,6 +295,10 @@ void ControlPlane::UpdateView() {
   if (!has_same_capacities) {
     transport_.SetView(state_.view);
     flooder_.HandleViewChanged();
+  }
+  if (!has_same_suspects) {
+    UpdateCommitTree(state_);
+    follower_.UpdateSubscription();
   }
   status_.RecordSuspects(now_);
   host_.HandleViewChanged();

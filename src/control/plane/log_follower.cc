@@ -7,6 +7,9 @@
 namespace hulmesh {
 namespace {
 
+// No log reaches this position.
+constexpr LogPosition kUnsubscribed = UINT64_MAX;
+
 const Outcome* FindLastCommit(const LogBatch& batch) {
   const Outcome* last_commit = nullptr;
   for (const LogEntry& entry : batch.entries) {
@@ -35,9 +38,18 @@ void LogFollower::HandleEpochBegin() {
   } else if (state_.IsServing()) {
     PublishRegistry();
   }
-  if (!state_.parent_port) return;
-  channel_.SendToNeighbor(*state_.parent_port,
-                          EncodeControlMessage(LogSubscription{state_.registry.position}));
+  UpdateSubscription();
+}
+
+// The batches that the old parent has sent meanwhile are duplicates, or precede the new parent's.
+void LogFollower::UpdateSubscription() {
+  const std::optional<Port> port = state_.commit_tree.parent_port;
+  const std::optional<Port> old_port = std::exchange(parent_port_, port);
+  if (port == old_port) return;
+  if (old_port)
+    channel_.SendToNeighbor(*old_port, EncodeControlMessage(LogSubscription{kUnsubscribed}));
+  if (port)
+    channel_.SendToNeighbor(*port, EncodeControlMessage(LogSubscription{state_.registry.position}));
 }
 
 void LogFollower::HandleSubscription(Port port, const LogSubscription& subscription) {

@@ -9,7 +9,7 @@
 
 namespace hulmesh {
 
-// Applies the log to this machine's registry, and passes it down the spanning tree: each child gets
+// Applies the log to this machine's registry, and passes it down the commit tree: each child gets
 // the batches from its position on, or a snapshot if they are gone. All methods that take a part of
 // the log throw CorruptData, and Error if it contradicts this machine's checkpoint.
 class LogFollower : public LogConsumer {
@@ -29,9 +29,14 @@ class LogFollower : public LogConsumer {
   // Returns this machine's part in the latest committed step.
   [[nodiscard]] const StepTelemetry& GetLatestTelemetry() const { return telemetry_; }
 
-  void HandleEpochEnd() { child_positions_ = {}; }
+  void HandleEpochEnd() {
+    child_positions_ = {};
+    parent_port_.reset();
+  }
   // Applies the epoch's entry if it is the next one, and subscribes to the parent.
   void HandleEpochBegin();
+  // Moves the subscription to the parent in the commit tree.
+  void UpdateSubscription();
   void HandleSubscription(Port port, const LogSubscription& subscription);
   void HandleMessage(const LogBatchMessage& message);
   void HandleMessage(const LogSnapshotMessage& message);
@@ -50,6 +55,7 @@ class LogFollower : public LogConsumer {
   StepTelemetry telemetry_;
   // Set for a child that has subscribed in this epoch: the end of what it has or has been sent.
   std::array<std::optional<LogPosition>, kPortCount> child_positions_;
+  std::optional<Port> parent_port_;  // That has this machine's subscription.
 };
 
 }  // namespace hulmesh

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinListedDuration = std::chrono::milliseconds(100);
 constexpr std::size_t kMinListedCount = 3;
 constexpr Duration kListingTime = std::chrono::minutes(1);
+// Both exceed the cost of a slow link.
+constexpr std::uint8_t kSuspectLinkCost = 100;
+constexpr std::uint8_t kBlockedLinkCost = 255;
 
 MachineSet FindUnresponsiveReceivers(const ClusterState& state) {
   MachineSet machines;
@@ -23,24 +26,72 @@ MachineSet FindSuspects(const ClusterState& state) {
   return suspects;
 }
 
+// Returns both directions of the unresponsive links, in ascending order.
+std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
+  std::vector<LinkId> links = state.view.unresponsive_links;
+  for (const LinkId link : state.view.unresponsive_links)
+    links.push_back(state.config.topology.GetReverseLink(link));
+  std::ranges::sort(links);
+  return links;
+}
+
 }  // namespace
 
 LinkSnapshot MakeLinkSnapshot(const ClusterState& state) {
-  LinkSnapshot snapshot{state.link_losses, state.view.unresponsive_links, FindSuspects(state),
-                        state.unresponsive_workers};
-  for (const LinkId link : state.view.unresponsive_links)
-    snapshot.unresponsive_links.push_back(state.config.topology.GetReverseLink(link));
-  std::ranges::sort(snapshot.unresponsive_links);
-  return snapshot;
+  return {state.link_losses, ListBlockedLinks(state), FindSuspects(state),
+          state.unresponsive_workers};
 }
 
+// The costs do not depend on the machine, so equal link states give one tree.
+void UpdateCommitTree(ClusterState& state) {
+  CommitTree position;
+  if (state.is_member) {
+    const Topology& topology = state.config.topology;
+    std::vector<std::uint8_t> costs = GetControlLinkCosts(topology, state.record);
+    for (const MachineId suspect : FindUnresponsiveReceivers(state).ToVector()) {
+      for (Port port = 0; port < kPortCount && suspect != state.record.root; ++port) {
+        std::uint8_t& cost = costs[MakeLinkId(suspect, port)];
+        if (cost != 0) cost = kSuspectLinkCost;
+      }
+    }
+    for (const LinkId link : ListBlockedLinks(state)) costs[link] = kBlockedLinkCost;
+    const PathTree tree(topology, costs, state.record.root);
+    if (!state.IsRoot()) position.parent_port = tree.GetParentPort(state.machine);
+    position.subtree.Insert(state.machine);
+    for (const Port port : tree.GetChildPorts(state.machine)) {
+      position.child_subtrees[port] =
+          tree.GetSubtree(topology.GetEndpoint(MakeLinkId(state.machine, port)).machine);
+      position.subtree = position.subtree | position.child_subtrees[port];
+    }
+  }
+  if (position == state.commit_tree) return;
+  state.commit_tree = std::move(position);
+  ++state.commit_tree_version;
+}
+
+// A reply takes any of the cheapest paths back.
 MachineSet FindDelayedMachines(const ClusterState& state) {
-  MachineSet machines = FindSuspects(state);
-  if (machines.IsEmpty()) return machines;
+  if (state.view.unresponsive_links.empty()) return {};
   const Topology& topology = state.config.topology;
-  const PathTree tree(topology, GetControlLinkCosts(topology, state.record), state.machine);
-  for (const MachineId suspect : machines.ToVector())
-    machines = machines | tree.GetSubtree(suspect);
+  const std::vector<std::uint8_t> costs = GetControlLinkCosts(topology, state.record);
+  const PathTree tree(topology, costs, state.machine);
+  MachineSet machines = FindSuspects(state);
+  std::vector<MachineId> queue = machines.ToVector();
+  const auto add_receiver = [&](LinkId link) {
+    if (costs[link] == 0) return;
+    const MachineId receiver = topology.GetEndpoint(link).machine;
+    if (tree.GetDistance(GetSender(link)) + costs[link] != tree.GetDistance(receiver) ||
+        machines.Contains(receiver))
+      return;
+    machines.Insert(receiver);
+    queue.push_back(receiver);
+  };
+  std::ranges::for_each(ListBlockedLinks(state), add_receiver);
+  while (!queue.empty()) {
+    const MachineId machine = queue.back();
+    queue.pop_back();
+    for (Port port = 0; port < kPortCount; ++port) add_receiver(MakeLinkId(machine, port));
+  }
   return machines;
 }
 

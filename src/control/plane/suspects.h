@@ -10,7 +10,11 @@ namespace hulmesh {
 
 [[nodiscard]] LinkSnapshot MakeLinkSnapshot(const ClusterState& state);
 
-// Returns the suspects, and the machines to which this one's unicast messages pass through one.
+// Call it after each change of the epoch or of the view's unresponsive links.
+void UpdateCommitTree(ClusterState& state);
+
+// Returns the machines to or from which a unicast message may cross a suspect or an unresponsive
+// link.
 [[nodiscard]] MachineSet FindDelayedMachines(const ClusterState& state);
 
 // Remembers when machines, their links or their workers were unresponsive.

@@ -8,24 +8,26 @@ namespace hulmesh {
 
 PathTree::PathTree(const Topology& topology, std::span<const std::uint8_t> link_costs,
                    MachineId origin)
-    : topology_(&topology), origin_(origin), parent_ports_(topology.GetMachineCount(), kPortCount) {
+    : topology_(&topology),
+      origin_(origin),
+      parent_ports_(topology.GetMachineCount(), kPortCount),
+      distances_(topology.GetMachineCount(), std::numeric_limits<int>::max()) {
   using Candidate = std::pair<int, MachineId>;
-  std::vector<int> distances(topology.GetMachineCount(), std::numeric_limits<int>::max());
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
-  distances[origin] = 0;
+  distances_[origin] = 0;
   candidates.emplace(0, origin);
   while (!candidates.empty()) {
     const auto [distance, machine] = candidates.top();
     candidates.pop();
-    if (distance > distances[machine]) continue;
+    if (distance > distances_[machine]) continue;
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
       if (link_costs[link] == 0) continue;
       const Endpoint next = topology.GetEndpoint(link);
-      if (distance + link_costs[link] >= distances[next.machine]) continue;
-      distances[next.machine] = distance + link_costs[link];
+      if (distance + link_costs[link] >= distances_[next.machine]) continue;
+      distances_[next.machine] = distance + link_costs[link];
       parent_ports_[next.machine] = next.port;
-      candidates.emplace(distances[next.machine], next.machine);
+      candidates.emplace(distances_[next.machine], next.machine);
     }
   }
 }

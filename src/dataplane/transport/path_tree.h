@@ -21,6 +21,8 @@ class PathTree {
   }
   // Returns the port of `machine` that leads to the origin; kPortCount if there is none.
   [[nodiscard]] Port GetParentPort(MachineId machine) const { return parent_ports_[machine]; }
+  // Returns the cost of the path to a reachable `machine`.
+  [[nodiscard]] int GetDistance(MachineId machine) const { return distances_[machine]; }
   // Returns the ports from the origin to a reachable `destination`.
   [[nodiscard]] std::vector<Port> GetPath(MachineId destination) const;
   // Returns the ports of `machine` that lead to its children.
@@ -32,6 +34,7 @@ class PathTree {
   const Topology* topology_ = nullptr;
   MachineId origin_ = kNoMachine;
   std::vector<Port> parent_ports_;
+  std::vector<int> distances_;
 };
 
 // Returns link costs that exclude the links that are down in an epoch and avoid the slow ones and

@@ -79,12 +79,14 @@ void BackupHolder::HandleRegistryChanged() {
 }
 
 void BackupHolder::RequestSync(const CallId& call) {
-  requested_calls_[call.job] = call.index;
+  CallIndex& index = requested_calls_[call.job];
+  index = std::max(index, call.index);
   has_deferral_changed_ = true;
 }
 
+// The call is its job's next one, although a silent link may keep that from this machine's log.
 void BackupHolder::HandleReservation(MachineId rank, const BackupReservation& message) {
-  std::ignore = OpenCopy(rank, message.id, message.row_count);
+  if (OpenCopy(rank, message.id, message.row_count) != nullptr) RequestSync(message.id.call);
 }
 
 void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {

@@ -146,6 +146,13 @@ void BackupSource::HandleOutcome(const Outcome& outcome) { EndBackup(outcome.cal
 
 void BackupSource::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(backups_, registry_.jobs)) EndBackup(call, nullptr);
+  for (auto& [call, backup] : backups_) {
+    if (backup.is_next_call || !IsNextCall(call)) continue;
+    backup.is_next_call = true;
+    for (const Holder& holder : backup.holders) {
+      if (holder.state == HolderState::kStreaming) AnnounceBackup(backup, holder.machine);
+    }
+  }
 }
 
 void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
@@ -168,6 +175,7 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
   } else if (reply.status == BackupStatus::kAccepted &&
              holder->state == HolderState::kAwaitingInventory) {
     holder->state = HolderState::kStreaming;
+    AnnounceBackup(backup, sender);
     SendMissingRows(backup, sender, reply.token_bitmap);
   } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
     if (std::exchange(holder->disk_milliseconds, reply.disk_milliseconds) !=
@@ -203,6 +211,7 @@ void BackupSource::BeginResults(const ResultDescription& description) {
   }
   backup.description = description;
   backup.id = {description.call, next_attempt_++};
+  backup.is_next_call = IsNextCall(description.call);
   backup.summary.token_count = description.token_count;
   if (peers_.GetEpoch() == 0) return;
   const bool has_holders =
@@ -210,11 +219,8 @@ void BackupSource::BeginResults(const ResultDescription& description) {
   HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
   if (!is_active_) return;
   for (const Holder& holder : backup.holders) {
-    if (backup.HasAllRows()) {
-      SendToHolder(backup, holder.machine, {}, true);
-    } else {
-      AnnounceBackup(backup, holder.machine);
-    }
+    AnnounceBackup(backup, holder.machine);
+    if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
   }
 }
 
@@ -503,7 +509,7 @@ bool BackupSource::IsNextCall(const CallId& call) const {
 
 // The later calls of a pipelined job share their syncs anyway.
 void BackupSource::AnnounceBackup(const Backup& backup, MachineId holder) {
-  if (!config_.fsync || !IsNextCall(backup.id.call)) return;
+  if (!config_.fsync || !backup.is_next_call) return;
   const BackupReservation message{backup.id, backup.description.row_count};
   if (holder == peers_.GetMachine()) return local_holder_.HandleReservation(holder, message);
   peers_.SendBackupBytes(backup.id.call.job, holder, {}, Encode(BackupReservation::kType, message));

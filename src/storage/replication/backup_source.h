@@ -91,6 +91,7 @@ class BackupSource {
     std::optional<Epoch> seal_epoch;
     std::optional<Failure> failure;
     bool is_abandoned = false;
+    bool is_next_call = false;  // Of its job. The streaming holders have been told so.
 
     void CountRow(const StoredRow& row);
     void FreeRows();

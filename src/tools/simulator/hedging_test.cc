@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "dataplane/transport/path_tree.h"
 #include "tools/simulator/checked_run.h"
 #include "topology/topology_builders.h"
 
@@ -10,8 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// It hosts expert 0, and is the farthest machine from the root, so no report passes through it.
-constexpr MachineId kTarget = 42;
+constexpr MachineId kTarget = 42;  // It hosts expert 0.
 constexpr MachineId kReplica = 5;
 constexpr Duration kMaxHedgedStep = 50ms;
 
@@ -48,7 +48,7 @@ RandomSetup MakeSetup(ExpertMode expert_mode, bool has_replica = true) {
   return setup;
 }
 
-class HedgingTest : public testing::TestWithParam<ExpertMode> {
+class HedgingTestBase : public testing::Test {
  protected:
   void StartRun(RandomSetup setup) {
     setup_ = std::move(setup);
@@ -79,15 +79,13 @@ class HedgingTest : public testing::TestWithParam<ExpertMode> {
   [[nodiscard]] Duration GetLongestStep() const {
     return std::max(longest_step_, scheduler_.GetTime() - commit_time_);
   }
-  void PauseTarget(Duration duration) {
-    run_->cluster.SetPaused(kTarget, true);
+  void PauseTarget(Duration duration, MachineId machine = kTarget) {
+    run_->cluster.SetPaused(machine, true);
     RunFor(duration);
-    run_->cluster.SetPaused(kTarget, false);
+    run_->cluster.SetPaused(machine, false);
   }
-  // Cuts the link to machine 26, in one direction or both.
-  void CutLink(Duration duration, bool cuts_both_directions) {
-    const LinkId link = MakeLinkId(26, 4);
-    ASSERT_EQ(setup_.config.topology.GetEndpoint(link).machine, kTarget);
+  // By default, it is the link from a rank to `kTarget`.
+  void CutLink(Duration duration, bool cuts_both_directions, LinkId link = MakeLinkId(26, 4)) {
     for (const double fraction : {0, 1}) {
       run_->cluster.GetNetwork().SetFraction(link, fraction);
       if (cuts_both_directions)
@@ -103,6 +101,8 @@ class HedgingTest : public testing::TestWithParam<ExpertMode> {
   Time commit_time_{};
   Duration longest_step_{};
 };
+
+class HedgingTest : public HedgingTestBase, public testing::WithParamInterface<ExpertMode> {};
 
 TEST_P(HedgingTest, StepsAvoidAPausedMachineBeforeAndAfterItsEviction) {
   StartRun(MakeSetup(GetParam()));
@@ -141,7 +141,7 @@ TEST_P(HedgingTest, SuspicionOfASoleReplicaRefusesNoToken) {
   EXPECT_LT(scheduler_.GetTime() - commit_time_, kMaxHedgedStep);
 }
 
-class WorkerHedgingTest : public HedgingTest {};
+class WorkerHedgingTest : public HedgingTestBase {};
 
 TEST_F(WorkerHedgingTest, StepsAvoidAWorkerThatKeepsPausing) {
   StartRun(MakeSetup(ExpertMode::kClient));
@@ -155,6 +155,71 @@ TEST_F(WorkerHedgingTest, StepsAvoidAWorkerThatKeepsPausing) {
   EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
 }
 
+// The parameters are the silent machine, and whether the callers pipeline their calls.
+class PositionTest : public HedgingTestBase,
+                     public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  void SetUp() override {
+    RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+    setup.config.placement[0][55] = 1;
+    if (std::get<1>(GetParam())) {
+      setup.processes[0].caller = {.kind = CallerKind::kSynchronize,
+                                   .wait = CallerWait::kOutputs,
+                                   .max_open_call_count = 4,
+                                   .pass_length = 2};
+    }
+    StartRun(std::move(setup));
+  }
+  const MachineId machine_ = std::get<0>(GetParam());
+};
+
+TEST_P(PositionTest, AcknowledgementsAvoidAPausedMachine) {
+  PauseTarget(400ms, machine_);
+  RunFor(100ms);
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
+TEST_P(PositionTest, AcknowledgementsAvoidACutLinkOfTheSpanningTree) {
+  const Topology& topology = setup_.config.topology;
+  const PathTree tree(topology, std::vector<std::uint8_t>(topology.GetLinkIdCount(), 1), 0);
+  const LinkId link = MakeLinkId(machine_, tree.GetParentPort(machine_));
+  CutLink(300ms, /*cuts_both_directions=*/true, link);
+  RunFor(100ms);
+  CutLink(300ms, /*cuts_both_directions=*/false, link);
+  RunFor(100ms);
+  CutLink(300ms, /*cuts_both_directions=*/false, topology.GetReverseLink(link));
+  RunFor(100ms);
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
+// Hosts of a two-call step are ranks, so `kTarget` only relays tokens.
+class TwoCallHedgingTest : public HedgingTestBase {
+ protected:
+  void SetUp() override {
+    RandomSetup setup = MakeSetup(ExpertMode::kClient);
+    setup.config.placement = {std::vector<ExpertId>(64, kNoExpert)};
+    setup.config.placement[0][58] = 0;
+    setup.config.placement[0][41] = 1;
+    setup.processes.resize(1);
+    setup.processes[0].caller.is_two_call = true;
+    StartRun(std::move(setup));
+  }
+};
+
+TEST_F(TwoCallHedgingTest, StepsAvoidAPausedRelayAndAPausedAncestor) {
+  PauseTarget(1200ms);
+  PauseTarget(300ms, 10);
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
+TEST_F(TwoCallHedgingTest, StepsReachTheirHostAroundACutLink) {
+  CutLink(1200ms, /*cuts_both_directions=*/true, MakeLinkId(kTarget, 4));
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
+// Machines 2 and 10 are ancestors of ranks, and 8 is an ancestor only of a backup holder.
+INSTANTIATE_TEST_SUITE_P(Machines, PositionTest,
+                         testing::Combine(testing::Values(2, 8, 10), testing::Bool()));
 INSTANTIATE_TEST_SUITE_P(ExpertModes, HedgingTest,
                          testing::Values(ExpertMode::kBuiltin, ExpertMode::kClient));
 
