@@ -20,6 +20,10 @@ class ClientCore;
 class ClientStep;
 }  // namespace internal
 
+// On links and in the workers' queues, the tokens of kHigh jobs overtake those of kNormal jobs.
+// Jobs of one class take turns.
+enum class Priority : std::uint8_t { kNormal, kHigh };
+
 struct ClientOptions {
   // The machines, on this host, whose tokens the client submits and whose experts it serves. A
   // client without ranks can make every call except a step.
@@ -62,6 +66,11 @@ struct ClientOptions {
   // An interrupted constructor still waits for a running `load_experts`. A caller that cannot
   // clears this, and calls Client::WaitForFirstLoads.
   bool waits_for_first_loads = true;
+  // If false, no result is stored and no step is committed: a step ends when its rows have arrived,
+  // and has kNoStep. Once its first step has begun, the job goes on without etcd and the root. A
+  // timeout or a cancellation throws StepFailed. It excludes peers, Dispatch and GetOutcome.
+  bool is_durable = true;
+  Priority priority = Priority::kNormal;
 };
 
 // What a pending step has reached. A step that ends early reports the remaining events at once.

@@ -39,6 +39,9 @@ class BenchCommand {
                      "Reads the link counters once for a batch of steps, not after each step");
     command.add_flag("--pipelined", options_.is_pipelined,
                      "Submits each layer of a pass when the previous one's outputs have arrived");
+    command.add_flag(
+        "!--no-durable", options_.is_durable,
+        "Stores no result and commits no step: a step ends when its rows have arrived");
     command
         .add_option("--buffer-mib", buffer_mib_,
                     "Memory for a batch of steps, which is generated, run and then checked")
@@ -113,6 +116,7 @@ class BenchCommand {
     };
     RunReport report = RunBench(state_directory, scenario, experts, options_);
     report.SetConfigFields({{"pipelined", options_.is_pipelined},
+                            {"durable", options_.is_durable},
                             {"back_to_back", options_.is_back_to_back},
                             {"expert", python_.function},
                             {"expert_load_seconds", ConvertToSeconds(options_.expert_load_time)}});

@@ -78,6 +78,7 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
   }
   const CallTracker::Caller caller = sessions.GetCaller(connection);
   CallTracker& calls = jobs_.GetCalls();
+  NonDurableCalls& non_durable_calls = jobs_.GetNonDurableCalls();
   const ByteView body = message.body;
   switch (message.type) {
     case Attach::kType:
@@ -85,11 +86,15 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case Submit::kType:
       return HandleSubmit(caller, Decode<Submit>(body));
     case TokenRows::kType:
+      non_durable_calls.HandleMessage(caller, Decode<TokenRows>(body));
       return calls.HandleMessage(caller, Decode<TokenRows>(body));
     case Combine::kType:
       return jobs_.HandleCombine(caller, Decode<Combine>(body));
     case Cancel::kType:
+      non_durable_calls.HandleMessage(caller, Decode<Cancel>(body));
       return calls.HandleMessage(caller, Decode<Cancel>(body));
+    case CallsRetired::kType:
+      return non_durable_calls.HandleMessage(caller, Decode<CallsRetired>(body));
     case AwaitOutcomes::kType:
       return calls.HandleMessage(caller, Decode<AwaitOutcomes>(body));
     case Skip::kType:
@@ -140,6 +145,10 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
 
 void ClientGateway::HandleSubmit(const CallTracker::Caller& caller, Submit submit) {
   Require<CorruptData>(caller.job != 0, "submission precedes the rank's state");
+  if (submit.open_call_count > 0) {
+    demand_recorder_.AddTokens(submit.layer, submit.expert_ids);
+    return jobs_.GetNonDurableCalls().HandleMessage(caller, std::move(submit));
+  }
   jobs_.HandleOutcomeQuery(caller.connection, {{caller.job, submit.index}});
   demand_recorder_.AddCall({caller.job, submit.index}, submit.expert_ids);
   jobs_.GetCalls().HandleMessage(caller, std::move(submit));

@@ -16,6 +16,27 @@ void UpdateRoutedPlacement(NodeComponents& node) {
   }
 }
 
+void RecordDemand(NodeComponents& node, const Outcome& outcome) {
+  node.demand_recorder.HandleOutcome(outcome);
+  node.rebalancer.HandleOutcome(outcome);
+  node.placement_monitor.HandleOutcome(outcome);
+}
+
+// To the placement's components, each layer of `summary` is one step of no job.
+void HandleStepSummary(NodeComponents& node, const StepSummary& summary) {
+  node.state.non_durable_step_count += summary.step_count;
+  node.exchange.HandleStepSummary(summary);
+  if (summary.has_model_mismatch)
+    RecordDemand(node, {.failure = Failure{FailureCode::kModelMismatch}});
+  for (std::size_t layer = 0; layer < summary.layer_token_counts.size(); ++layer) {
+    const std::uint32_t count =
+        std::min<std::uint64_t>(summary.layer_token_counts[layer], UINT32_MAX);
+    if (count == 0) continue;
+    RecordDemand(node, {.layer = static_cast<std::uint16_t>(layer),
+                        .totals{count, summary.has_refusals ? 1U : 0U}});
+  }
+}
+
 ControlMessageType GetControlMessageType(ByteView message) {
   return Reader(message).Take<ControlMessageType>();
 }
@@ -42,7 +63,8 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
                          options.max_inline_batch_bytes / config.GetResultRowBytes()),
                 *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
-           std::bind_front(&ResultStore::RequestSync, store.get()), now),
+           std::bind_front(&ResultStore::RequestSync, store.get()),
+           std::bind_front(&HandleStepSummary, std::ref(*this)), now),
       demand_recorder(config, options.machine),
       demand_collector(state, transport, demand_recorder),
       rebalancer(state, demand_collector, rebalancer_adapter),
@@ -117,9 +139,7 @@ void ControlAdapter::HandleOutcome(const Outcome& outcome) {
   node_.store->HandleOutcome(outcome);
   node_.exchange.HandleOutcome(outcome);
   node_.jobs.HandleOutcome(outcome);
-  node_.demand_recorder.HandleOutcome(outcome);
-  node_.rebalancer.HandleOutcome(outcome);
-  node_.placement_monitor.HandleOutcome(outcome);
+  RecordDemand(node_, outcome);
 }
 
 void ControlAdapter::HandleRegistryChanged() {

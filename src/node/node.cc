@@ -331,9 +331,7 @@ std::uint64_t Node::GetSentStepBytes() const {
   return byte_count;
 }
 
-std::uint64_t Node::GetDecidedStepCount() const {
-  return parts_->state.registry.decided_step_count;
-}
+std::uint64_t Node::GetEndedStepCount() const { return parts_->state.GetEndedStepCount(); }
 
 NodeStatus Node::GetStatus() const {
   const ClusterState& state = parts_->state;
@@ -348,7 +346,7 @@ NodeStatus Node::GetStatus() const {
           .member_count = state.view.members.GetCount(),
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
-          .decided_step_count = GetDecidedStepCount(),
+          .decided_step_count = parts_->state.registry.decided_step_count,
           .open_token_count = GetInlineTokenCount() + parts_->shards.GetPlaneTokenCount(),
           .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt};
 }

@@ -165,7 +165,7 @@ class Node final : public LinkEndpoint {
   // Returns the bytes of all dispatch and combine records that FillFrame has returned.
   [[nodiscard]] std::uint64_t GetSentStepBytes() const;
   // Part of the status, but cheap enough to call after each Poll.
-  [[nodiscard]] std::uint64_t GetDecidedStepCount() const;
+  [[nodiscard]] std::uint64_t GetEndedStepCount() const;
 
   [[nodiscard]] NodeStatus GetStatus() const;
   // The driver records heartbeats that bypass the links, and its own scheduling delays, in it.

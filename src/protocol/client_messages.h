@@ -51,6 +51,7 @@ enum class ClientMessageType : std::uint8_t {
   kDrainRequest,
   kAwaitOutcomes,
   kExpertCallsEnded,
+  kCallsRetired,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -74,6 +75,7 @@ enum class ClientMessageType : std::uint8_t {
   kExpertBatchEnd,
   kRequestsCancelled,
   kCallAbandoned,
+  kCallEnded,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
@@ -209,9 +211,16 @@ struct Submit {
   CallIndex unresolved_end_index = 0;
   // The call fails with kJoin, since the peers have not seen the caller's earlier attempts.
   bool needs_join = false;
+  // 0 in a durable job. Otherwise the client needs no call up to `index` - `open_call_count` any
+  // more, and a CallEnded replaces the Sealed and the OutcomeNotice.
+  std::uint16_t open_call_count = 0;
+  // A non-durable call waits until its job has a start at this position or a later one.
+  LogPosition min_start_position = 0;
+  bool has_high_priority = false;
   HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
                  timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay,
-                 unresolved_end_index, needs_join)
+                 unresolved_end_index, needs_join, open_call_count, min_start_position,
+                 has_high_priority)
 };
 
 // The next whole dispatch rows of a submission, in token order.
@@ -282,6 +291,23 @@ struct OutcomeNotice {
   HULMESH_FIELDS(outcome)
 };
 
+// The node's last message about a non-durable call. With kAbandoned, only its rank is lost.
+struct CallEnded {
+  static constexpr auto kType = ClientMessageType::kCallEnded;
+  CallId call;
+  std::optional<Failure> failure;
+  // For the calls after the caller has noticed the failure, if they must accept other workers.
+  LogPosition min_start_position = 0;
+  HULMESH_FIELDS(call, failure, min_start_position)
+};
+
+// To any node: the client needs no call of its non-durable job before this one any more.
+struct CallsRetired {
+  static constexpr auto kType = ClientMessageType::kCallsRetired;
+  CallId first_open_call;
+  HULMESH_FIELDS(first_open_call)
+};
+
 // The call is certain to fail, but gets its step number only after the job's earlier calls.
 struct RejectionNotice {
   static constexpr auto kType = ClientMessageType::kRejectionNotice;
@@ -345,8 +371,9 @@ struct ExpertRequest {
   std::vector<SlotAssignment> slots;
   ByteView row;
   std::uint64_t model_hash = 0;  // Of the step. The worker may have changed its model since.
-  HULMESH_FIELDS(request_id, call, model_hash, layer, is_two_call, dtype, source, token_index,
-                 slots, row)
+  bool has_high_priority = false;
+  HULMESH_FIELDS(request_id, call, model_hash, has_high_priority, layer, is_two_call, dtype, source,
+                 token_index, slots, row)
 };
 
 // The worker runs the one-call requests so far. A LoadExperts has that effect too.

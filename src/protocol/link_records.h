@@ -77,7 +77,9 @@ class RecordHeader {
 // Ranks that disagree on any field have different tags, so their data never meets.
 struct StepTag {
   JobId job = 0;
-  CallIndex index = 0;
+  CallIndex index : 48 = 0;
+  CallIndex open_call_count : 15 = 0;  // This and the next are those of the Submit.
+  CallIndex has_high_priority : 1 = 0;
   LogPosition start_position = 0;  // Of the job's start, which accepted the workers' owners.
   std::uint64_t model_hash = 0;    // HashModelId of that start's model id.
   std::uint16_t layer = 0;
@@ -87,6 +89,7 @@ struct StepTag {
   Epoch epoch = 0;
 
   [[nodiscard]] CallId GetCall() const { return {job, index}; }
+  [[nodiscard]] bool IsDurable() const { return open_call_count == 0; }
   // Returns what all attempts of a token have in common.
   [[nodiscard]] StepTag RemoveEpoch() const {
     StepTag tag = *this;

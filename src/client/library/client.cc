@@ -25,6 +25,12 @@ bool IsOwnStep(const std::shared_ptr<ClientCore>& core, StepPointer& step) {
   return false;
 }
 
+void RequireStepNumber(std::uint64_t step) {
+  Require(step != kNoStep,
+          "the step has no number and no stored results: these are early outputs, or those of a "
+          "client that is not durable");
+}
+
 // Sends `terms`, which the connections then borrow, and starts the timeout of the combine.
 void StartCombine(ClientCore& core, const DispatchHandle& handle, ClientStep& step,
                   std::span<const ExpertTerms> terms, std::optional<Timeout> timeout) {
@@ -76,6 +82,7 @@ PendingStep::~PendingStep() {
 
 StepTicket PendingStep::GetTicket(std::optional<Timeout> timeout) const {
   core_->RequireOwnProcess();
+  if (!core_->GetGroup().session.is_durable) return {0, kNoStep};
   core_->WaitInterruptibly(
       timeout ? MakeDeadline(*timeout) : TimePoint::max(),
       [&](TimePoint end) {
@@ -285,6 +292,7 @@ StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> 
 }
 
 RankOutput Client::Fetch(std::uint64_t step, int rank, std::optional<Timeout> timeout) {
+  RequireStepNumber(step);
   const ClusterSettings& settings = GetSettings();
   Require(rank >= 0 && rank < settings.machine_count, "rank={} is outside [0, machine_count={})",
           rank, settings.machine_count);
@@ -295,6 +303,7 @@ RankOutput Client::Fetch(std::uint64_t step, int rank, std::optional<Timeout> ti
 }
 
 void Client::Release(std::uint64_t step, std::optional<Timeout> timeout) {
+  RequireStepNumber(step);
   core_->GetRequests().Release(step, core_->MakeLimits(timeout));
 }
 

@@ -185,6 +185,8 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
             options.layer, settings.layer_count);
     Require(!is_two_call || settings.has_client_experts,
             "dispatch needs a cluster with --expert-mode client; this one is builtin");
+    Require(!is_two_call || group_.session.is_durable,
+            "dispatch needs a durable client; this one can only exchange and submit");
     RequireWindowSpace();
     step->AssignBatches(group_, batches, options);
   } catch (const std::exception& error) {

@@ -120,8 +120,9 @@ std::string ClientStep::DescribeRefusals(const GroupDescription& group) const {
     first_refusal = fmt::format("token {} of rank {}, whose expert {} is unavailable", token,
                                 output.rank, rank_steps[index].expert_ids.at(slot));
   }
-  return fmt::format("{} {} refused {} tokens; the first is {}", is_complete ? "step" : "call",
-                     is_complete ? outcome.value().step : id.value().index, refused_count,
+  const bool has_step = is_complete && group.session.is_durable;
+  return fmt::format("{} {} refused {} tokens; the first is {}", has_step ? "step" : "call",
+                     has_step ? outcome.value().step : id.value().index, refused_count,
                      first_refusal);
 }
 

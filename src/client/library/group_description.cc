@@ -139,6 +139,12 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
   Require(ranks.IsSubsetOf(world), "ranks {} are not in world={}", (ranks - world).ToString(),
           world.ToString());
 
+  Require(options.is_durable || ranks == world,
+          "a job that is not durable cannot have peers, since only a commit gives them one "
+          "outcome, but world={} has ranks of other clients; omit world, so that ranks {} are a "
+          "job of their own",
+          world.ToString(), ranks.ToString());
+
   // A client that owns its whole world has nobody to agree with, and must not collide with another.
   const std::uint64_t group =
       ranks == world ? GenerateId() : HashBytes(Encode(world.ToVector(), options.group_name));
@@ -146,7 +152,8 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
   return {.settings = settings,
           .ranks{sorted_ranks.begin(), sorted_ranks.end()},
           .session{client, group, sorted_ranks, world, local_machines, settings.window,
-                   settings.has_client_experts},
+                   settings.has_client_experts, options.is_durable,
+                   options.priority == Priority::kHigh},
           .data_thread_count = config.data_thread_count};
 }
 

@@ -27,6 +27,9 @@ CallId WaitForSubmission(ClientCore& core, const StepTicket& ticket, TimePoint d
 
 StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
                           std::optional<Timeout> timeout) {
+  Require(ticket.job != 0 || ticket.index != kNoStep,
+          "the step's client is not durable, so its outcome is not recorded; wait for the step "
+          "itself, or repeat it");
   const RequestLimits limits = core.MakeLimits(timeout);
   const bool has_ranks = !core.GetGroup().ranks.empty();
   CallId call{ticket.job, ticket.index};

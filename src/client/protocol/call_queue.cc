@@ -76,6 +76,9 @@ const CallPointer* CallQueue::FindCall(const CallId& id) const {
 }
 
 Time CallQueue::Poll(Time activity_time, Time now) {
+  if (!options_.is_durable) {
+    for (const CallPointer& call : decider_.DecideCalls(calls_, now)) SendCancel(*call);
+  }
   Time next_time = kNever;
   bool is_oldest = true;  // Among the calls that are not complete.
   bool follows_open_dispatch = false;
@@ -89,7 +92,10 @@ Time CallQueue::Poll(Time activity_time, Time now) {
       }
     }
     if (!call->is_complete) AdvanceCall(call, awaits_combine);
-    if (now >= call->deadline_) CancelCall(call, "timed out");
+    if (now >= call->deadline_) {
+      CancelCall(call, "timed out");
+      if (!options_.is_durable) next_time = now;  // It is decided in the next Poll.
+    }
     if (call->is_complete) continue;
     next_time = std::min(next_time, call->deadline_);
     is_oldest = false;
@@ -146,6 +152,8 @@ Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time no
     CompleteCall(call, std::make_exception_ptr(MakeExpiredError(call->id.value())));
   } else if (!is_committed) {
     FailCall(call, call->outcome->failure.value(), call->outcome->step);
+  } else if (!options_.is_durable) {
+    CompleteCall(call, nullptr);
   } else {
     return VerifyRanks(call, activity_time, now);
   }
@@ -190,7 +198,12 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
     latest_failed_call_ = call->outcome->failure ? call : nullptr;
     if (!latest_failed_call_) errors_.RecordCommit(*call);
   }
-  if (!call->error) {
+  if (!options_.is_durable) {
+    if (call->outcome) {  // These calls are decided, and so retired, in order.
+      first_open_call_ = {call->outcome->call.job, call->outcome->call.index + 1};
+      receipt_time_ = std::min(receipt_time_, now + kReceiptDelay);
+    }
+  } else if (!call->error) {
     receipts_.resize(call->ranks.size());
     for (std::size_t index = 0; index < call->ranks.size(); ++index) {
       if (!call->ranks[index].is_verified) continue;
@@ -206,6 +219,9 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
 
 void CallQueue::SendReceipts() {
   if (std::exchange(receipt_time_, kNever) == kNever) return;
+  const std::optional<CallId> first_open_call = std::exchange(first_open_call_, std::nullopt);
+  if (const auto rank_index = first_open_call ? ranks_.FindServingRank() : std::nullopt)
+    host_.SendMessage(*rank_index, EncodeClientMessage(CallsRetired{first_open_call.value()}));
   for (std::size_t index = 0; index < receipts_.size(); ++index) {
     Bytes messages = std::exchange(receipts_[index], {});
     if (!messages.empty() && ranks_.IsWelcomed(index))
@@ -219,15 +235,26 @@ void CallQueue::CancelCall(const CallPointer& call, const std::string& cause, bo
       fmt::format("{} {} while waiting for {}", DescribeCall(*call), cause, DescribeWait(*call));
   call->cancellation_ =
       fmt::format("the call of ranks {} {}", MachineSet(options_.ranks).ToString(), cause);
-  const CallId id = call->id.value_or(CallId{});
-  call->is_outcome_unknown_ = true;
-  CompleteCall(call, std::make_exception_ptr(
-                         OutcomeUnknown(message, {id.job, id.index, options_.client.id})));
-  if (!fails_step) return;
-  for (std::size_t index = 0; index < call->ranks.size() && !call->is_decided_; ++index) {
-    if (call->ranks[index].state != CallRank::State::kSent) continue;
+  if (options_.is_durable) {
+    const CallId id = call->id.value_or(CallId{});
+    call->is_outcome_unknown_ = true;
+    CompleteCall(call, std::make_exception_ptr(
+                           OutcomeUnknown(message, {id.job, id.index, options_.client.id})));
+  } else {
+    // Only this client could have completed the call, so its outcome is known.
+    call->own_failure_ = {call->is_withdrawn_ ? FailureCode::kRejected : FailureCode::kTimeout,
+                          message};
+    call->min_start_position_ = 0;
+    FailCall(call, *call->own_failure_, kNoStep);
+  }
+  if (fails_step && !call->is_decided_) SendCancel(*call);
+}
+
+void CallQueue::SendCancel(const ClientCall& call) {
+  for (std::size_t index = 0; index < call.ranks.size(); ++index) {
+    if (call.ranks[index].state != CallRank::State::kSent) continue;
     host_.SendMessage(index,
-                      EncodeClientMessage(Cancel{call->id.value().index, call->cancellation_}));
+                      EncodeClientMessage(Cancel{call.id.value().index, call.cancellation_}));
   }
 }
 
@@ -255,7 +282,8 @@ std::string CallQueue::DescribeWait(const ClientCall& call) const {
     return fmt::format("its job to start with this client and the other ranks' calls ({})",
                        ranks_.Describe());
   if (!call.is_admitted_) return fmt::format("earlier steps (window={})", options_.window);
-  return fmt::format("a recorded outcome ({})", ranks_.Describe());
+  return fmt::format("{} ({})", options_.is_durable ? "a recorded outcome" : "its machines",
+                     ranks_.Describe());
 }
 
 }  // namespace hulmesh

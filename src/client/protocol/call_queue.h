@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/protocol/call_decider.h"
 #include "client/protocol/rank_attachments.h"
 #include "client/protocol/unreported_errors.h"
 #include "hulmesh/types.h"
@@ -40,6 +41,7 @@ class CallQueue {
   // Does nothing if `call` is complete. A null `error` acknowledges it.
   void CompleteCall(const CallPointer& call, std::exception_ptr error);
 
+  [[nodiscard]] LogPosition GetMinStartPosition() const { return decider_.GetMinStartPosition(); }
   // Returns the latest retired call if it has failed, or else null.
   [[nodiscard]] CallPointer TakeLatestFailedCall() {
     return std::exchange(latest_failed_call_, nullptr);
@@ -59,6 +61,7 @@ class CallQueue {
   // For the oldest call that is not complete, once it is decided. Returns when to call again.
   [[nodiscard]] Time ResolveCall(const CallPointer& call, Time activity_time, Time now);
   [[nodiscard]] Time VerifyRanks(const CallPointer& call, Time activity_time, Time now);
+  void SendCancel(const ClientCall& call);
   void RetireCall(const CallPointer& call, Time now);
   [[nodiscard]] std::string DescribeWait(const ClientCall& call) const;
 
@@ -66,11 +69,13 @@ class CallQueue {
   SessionHost& host_;
   RankAttachments& ranks_;
   UnreportedErrors& errors_;
+  CallDecider decider_{options_};  // Only for a non-durable job.
   std::deque<CallPointer> calls_;
   std::uint64_t serial_ = 0;
   std::uint64_t retired_serial_ = 0;  // The highest one with an outcome.
   CallPointer latest_failed_call_;
-  std::vector<Bytes> receipts_;  // Per rank.
+  std::vector<Bytes> receipts_;            // Per rank.
+  std::optional<CallId> first_open_call_;  // The receipt of a non-durable job.
   Time receipt_time_ = kNever;
 };
 

@@ -59,8 +59,8 @@ class ClientCall {
   CallDescription description;
   std::uint64_t serial = 0;  // Counts the calls of the client from 1.
   std::optional<CallId> id;
-  std::vector<CallRank> ranks;  // In the order of the client's ranks.
-  std::optional<Outcome> outcome;
+  std::vector<CallRank> ranks;     // In the order of the client's ranks.
+  std::optional<Outcome> outcome;  // In a non-durable job it is the client's, and has kNoStep.
 
   // Each implies the earlier ones, and stays set. With `has_outputs`, the host must stop using the
   // caller's memory. `is_complete` without `error` is the acknowledgement.
@@ -84,6 +84,7 @@ class ClientCall {
   }
 
  private:
+  friend class CallDecider;
   friend class CallNumbering;
   friend class CallQueue;
   friend class ClientSession;
@@ -151,6 +152,11 @@ class ClientCall {
   std::shared_ptr<const ClientCall> unresolved_call_;
   CallId queried_id_;  // The same for a retired call.
   CallIndex unresolved_end_index_ = 0;
+
+  // Of a non-durable call.
+  std::uint16_t open_call_count_ = 0;   // As in the Submit of all ranks.
+  std::optional<Failure> own_failure_;  // The first that a node or the client has found.
+  LogPosition min_start_position_ = 0;  // From the CallEnded with that failure.
 };
 
 using CallPointer = std::shared_ptr<ClientCall>;

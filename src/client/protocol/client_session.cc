@@ -33,8 +33,9 @@ Time ClientSession::Poll(Time now) {
     const auto unsent = std::ranges::find_if(calls_.GetCalls(), [](const CallPointer& call) {
       return call->id && !call->is_sent_ && !call->is_decided_;
     });
-    const CallIndex end_index = numbering_.GetNextIndex();
-    const bool has_unsent_call = unsent != calls_.GetCalls().end();
+    // The log has no call of a non-durable job.
+    const CallIndex end_index = options_.is_durable ? numbering_.GetNextIndex() : 0;
+    const bool has_unsent_call = options_.is_durable && unsent != calls_.GetCalls().end();
     ranks_.SendAttach(numbering_.GetAttachJob(),
                       has_unsent_call ? (*unsent)->id.value().index : end_index, end_index, now);
   }
@@ -60,6 +61,7 @@ void ClientSession::ReleaseLostRanks() {
 
 void ClientSession::FailAllCalls() {
   for (const CallPointer& call : calls_.GetCalls()) {
+    call->is_withdrawn_ |= !options_.is_durable;
     if (has_left_)
       calls_.CancelCall(call, "was cancelled by closing", /*fails_step=*/!call->is_discarded);
     calls_.CompleteCall(call, ranks_.GetFatalError());
@@ -168,7 +170,8 @@ void ClientSession::SendCalls(Time now) {
       follows_open_dispatch |= call->description.is_two_call && !call->is_combined;
     }
     if (!std::exchange(call->is_admitted_, true)) call->admission_time = call->wait_start_ = now;
-    if (call->counts_.unsent > 0) SendCall(call, /*is_pipelined=*/call_count > 1, now);
+    if (call->counts_.unsent > 0 && (options_.is_durable || !call->is_complete))
+      SendCall(call, /*is_pipelined=*/call_count > 1, now);
   }
 }
 
@@ -186,19 +189,28 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
     }
     if (!call->is_sent_) return;
     calls_.SendReceipts();
+    if (!options_.is_durable) {
+      const auto first = std::ranges::find_if(
+          calls_.GetCalls(), [](const CallPointer& other) { return !other->is_stale_; });
+      call->open_call_count_ = call_index + 1 - (*first)->id.value().index;
+    }
   }
-  Submit submit{.index = call_index,
-                .layer = description.layer,
-                .is_two_call = description.is_two_call,
-                .dtype = description.dtype,
-                .label = description.label,
-                .error_end_index = call->error_end_index_,
-                .failed_end_index = call->failed_end_index_,
-                .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
-                .rejection = call->cancellation_,
-                .allows_delay = is_pipelined && call->serial > awaited_serial_,
-                .unresolved_end_index = has_peers_ ? call->unresolved_end_index_ : 0,
-                .needs_join = has_peers_ && numbering_.NeedsJoin()};
+  Submit submit{
+      .index = call_index,
+      .layer = description.layer,
+      .is_two_call = description.is_two_call,
+      .dtype = description.dtype,
+      .label = description.label,
+      .error_end_index = call->error_end_index_,
+      .failed_end_index = call->failed_end_index_,
+      .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
+      .rejection = call->cancellation_,
+      .allows_delay = options_.is_durable && is_pipelined && call->serial > awaited_serial_,
+      .unresolved_end_index = has_peers_ ? call->unresolved_end_index_ : 0,
+      .needs_join = has_peers_ && numbering_.NeedsJoin(),
+      .open_call_count = call->open_call_count_,
+      .min_start_position = calls_.GetMinStartPosition(),
+      .has_high_priority = options_.has_high_priority};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
     if (can_send(index)) {
@@ -250,6 +262,7 @@ Time ClientSession::QueryOutcomes(Time now) {
   if (is_stalled && (!has_peers_ || follows_open_dispatch)) {
     next_time = std::min(next_time, QueryMembers(connection, kStallPeriod, now));
   }
+  if (!options_.is_durable) return next_time;
   // The client's own nodes may only be slower to restart than the others.
   const Time forcing_time = uses_spare ? spare_.GetServingTime() + kReconnectTimeout : kNever;
   if (!has_peers_ && now < forcing_time) next_time = std::min(next_time, forcing_time);
@@ -369,6 +382,14 @@ void ClientSession::HandleMessage(std::size_t connection, const ClientMessageVie
     }
     case ClientMessageType::kOutcomeNotice:
       return HandleOutcome(connection, Decode<OutcomeNotice>(message.body).outcome, now);
+    case ClientMessageType::kCallEnded: {
+      auto ended = Decode<CallEnded>(message.body);
+      const CallPointer* call = is_spare ? nullptr : calls_.FindCall(ended.call);
+      if (call == nullptr) return;
+      CallDecider::HandleCallEnded(**call, connection, std::move(ended));
+      has_input_ |= (*call)->counts_.sent == 0 || (*call)->own_failure_;
+      return;
+    }
     case ClientMessageType::kOutcomeExpired:
       if (const auto* call = calls_.FindCall(Decode<OutcomeExpired>(message.body).call)) {
         (*call)->is_decided_ = true;

@@ -13,6 +13,8 @@ struct SessionOptions {
   std::vector<MachineId> local_machines;  // Those that the host can connect to; ascending.
   int window = 1;
   std::optional<bool> has_client_experts;  // As in Hello.
+  bool is_durable = true;                  // False excludes peers and two-call steps.
+  bool has_high_priority = false;
 
   // Returns whether other clients take part in the steps.
   [[nodiscard]] bool HasPeers() const { return world.GetCount() > std::ssize(ranks); }

@@ -17,7 +17,8 @@ struct SourceState {
   bool is_delivered = false;
   // Sealed, and confirmed by all holders in this epoch. In two-call mode, only after the barrier.
   std::optional<ResultSummary> confirmed;
-  std::optional<Failure> failure;  // Final. The source has stopped, and the call must fail.
+  std::optional<Failure> failure;   // Final. The source has stopped, and the call must fail.
+  std::uint32_t refused_count = 0;  // Valid once the tokens are finished.
   bool operator==(const SourceState&) const = default;
 };
 

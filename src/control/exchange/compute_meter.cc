@@ -32,7 +32,7 @@ void ComputeMeter::RecordRows(int row_count, Duration row_time, Time now) {
 void ComputeMeter::EndSteps(Time now) {
   // The steps of several jobs overlap.
   const Duration step_time = std::min(step_time_, now - window_start_);
-  if (step_time < kMinWindowTime) return;
+  if (step_time < kMinWindowTime || step_count_ == 0) return;
   if (row_count_ > 0) {
     const Duration row_time = compute_time_ / row_count_;
     const bool is_busy = compute_time_ >= kBusyShare * step_time;

@@ -10,10 +10,10 @@ namespace hulmesh {
 class ComputeMeter {
  public:
   void RecordRows(int row_count, Duration row_time, Time now);
-  // A step has been committed whose slowest rank needed `exchange_time` for its tokens.
-  void RecordStep(Duration exchange_time) {
+  // `step_count` steps have ended, whose slowest ranks needed `exchange_time` in all.
+  void RecordStep(Duration exchange_time, std::int64_t step_count = 1) {
     step_time_ += exchange_time;
-    ++step_count_;
+    step_count_ += step_count;
   }
   // Follows the RecordStep calls of one transaction.
   void EndSteps(Time now);

@@ -64,6 +64,13 @@ void Exchange::HandleOutcome(const Outcome& outcome) {
     context_.shards.BroadcastCommand(shard_command::HandleTimeout{outcome.call});
 }
 
+void Exchange::HandleStepSummary(const StepSummary& summary) {
+  compute_meter_.RecordStep(std::chrono::microseconds(summary.exchange_microseconds),
+                            summary.step_count);
+  compute_meter_.EndSteps(context_.now);
+  context_.shards.BroadcastCommand(shard_command::CloseCalls{summary.first_open_calls});
+}
+
 void Exchange::HandleRegistryChanged() {
   // A job's calls are decided in order.
   for (auto entry = sources_.begin(); entry != sources_.end();) {
@@ -108,6 +115,12 @@ void Exchange::StartSource(const CallId& call, Time worker_deadline) {
 
 void Exchange::DropSource(const CallId& call) {
   if (SourceTracker* source = FindSource(call)) source->Drop();
+}
+
+void Exchange::CloseSource(const CallId& call) {
+  DropSource(call);
+  active_sources_.erase(call);
+  sources_.erase(call);
 }
 
 void Exchange::HandleBarrier(const CallId& call) {

@@ -7,6 +7,7 @@
 #include "control/exchange/compute_meter.h"
 #include "control/exchange/source_tracker.h"
 #include "control/exchange/worker_manager.h"
+#include "protocol/step_summary.h"
 #include "routing/replica_balancer.h"
 
 namespace hulmesh {
@@ -31,6 +32,7 @@ class Exchange {
   [[nodiscard]] ComputeLoad GetComputeLoad() const;
   [[nodiscard]] ComputeLoad SelectPublishedComputeLoad();
   void HandleOutcome(const Outcome& outcome);
+  void HandleStepSummary(const StepSummary& summary);
   // Closes the decided calls, follows the placement, and moves the slots of two-call steps off lost
   // ranks. GetSourceState never shows a delivery from before such a loss.
   void HandleRegistryChanged();
@@ -48,6 +50,8 @@ class Exchange {
   // Stops the source for good and abandons its results: it is cancelled, the call will fail, or
   // this rank is lost in it. The machine goes on relaying and hosting for the other ranks.
   void DropSource(const CallId& call);
+  // Drops the source of a non-durable call, and forgets it.
+  void CloseSource(const CallId& call);
   // All ranks of a two-call step have delivered their tokens. May repeat.
   void HandleBarrier(const CallId& call);
   // A source that has all its rows goes on without its connection. The experts of a two-call

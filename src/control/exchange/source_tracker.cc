@@ -14,6 +14,8 @@ SourceTracker::SourceTracker(ExchangeContext& context, const SourceId& id, Conne
       client_(client),
       tag_{.job = id.call.job,
            .index = id.call.index,
+           .open_call_count = submit.open_call_count,
+           .has_high_priority = submit.has_high_priority,
            .layer = submit.layer,
            .is_two_call = static_cast<std::uint8_t>(submit.is_two_call),
            .dtype = submit.dtype} {
@@ -92,6 +94,8 @@ SourceState SourceTracker::GetState() const {
                                            context_.machine)}};
   }
   state.are_tokens_finished = AreTokensFinished();
+  for (const SourceProgress& progress : shard_progress_)
+    state.refused_count += progress.refused_count;
   state.is_delivered = tag_.is_two_call != 0 && state.has_all_rows && IsDelivered();
   // Until a shard has passed the barrier, it can still report that it lacked memory for a token.
   const bool awaits_barrier =
@@ -180,7 +184,8 @@ void SourceTracker::OpenShardSources() {
     ++row_count;
   }
   phase_ = Phase::kStoring;
-  context_.store.BeginResults({id_.call, client_, tag_.layer, batch->GetTokenCount(), row_count});
+  if (tag_.IsDurable())
+    context_.store.BeginResults({id_.call, client_, tag_.layer, batch->GetTokenCount(), row_count});
   for (std::size_t index = 0; index < shards.GetCount(); ++index) {
     shard_progress_.push_back({id_, token_indexes[index].empty()});
     if (token_indexes[index].empty()) continue;
@@ -200,6 +205,10 @@ void SourceTracker::BeginRound() {
 }
 
 void SourceTracker::SendSeal() {
+  if (!tag_.IsDurable()) {
+    has_sent_seal_ = true;
+    return MarkChanged();
+  }
   const BackupState backup = context_.store.GetBackupState(id_.call);
   if (backup.failure || !backup.summary) {
     return Fail(backup.failure.value_or(

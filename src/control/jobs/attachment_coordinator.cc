@@ -120,6 +120,10 @@ std::set<JobId> AttachmentCoordinator::ProposeEntries() {
     response.reply.epoch = recorded_.epoch;
     responses_.emplace_back(sender, std::move(response));
   }
+  for (const auto& [id, version, model_id] : std::exchange(start_requests_, {})) {
+    const Job* job = proposal_.GetState().jobs.FindJob(id);
+    if (job != nullptr && job->version == version) proposal_.AddEntry(JobStarted{id, model_id});
+  }
   // Only a successful write shows that this machine was still the root when it decided.
   if (!responses_.empty() && position == proposal_.GetState().position)
     proposal_.AddEntry(ServingTimeAdvanced{});

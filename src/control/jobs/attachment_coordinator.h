@@ -9,7 +9,8 @@
 
 namespace hulmesh {
 
-// Decides, on the root and within one epoch, which client owns which ranks and experts.
+// Decides, on the root and within one epoch, which client owns which ranks and experts, and when
+// a non-durable job accepts the workers.
 class AttachmentCoordinator {
  public:
   // The references must outlive the coordinator. `recorded` is the state that etcd has.
@@ -25,6 +26,9 @@ class AttachmentCoordinator {
   }
   void HandleMessage(MachineId sender, const WorkerDetachment& request) {
     worker_detachments_.emplace_back(sender, request);
+  }
+  void HandleMessage(MachineId /*sender*/, const StartRequest& request) {
+    start_requests_.push_back(request);
   }
 
   // Requires that all earlier proposals are recorded. Returns the jobs that it has changed.
@@ -45,6 +49,7 @@ class AttachmentCoordinator {
   std::vector<std::pair<MachineId, AttachRequest>> attach_requests_;
   std::vector<std::pair<MachineId, RankDetachment>> rank_detachments_;
   std::vector<std::pair<MachineId, WorkerDetachment>> worker_detachments_;
+  std::vector<StartRequest> start_requests_;
   std::vector<std::pair<MachineId, AttachResponse>>
       responses_;  // Until their entries are recorded.
 };

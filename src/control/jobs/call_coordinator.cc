@@ -1,6 +1,7 @@
 #include "control/jobs/call_coordinator.h"
 
 #include "base/text.h"
+#include "control/jobs/job_model.h"
 #include "control/jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 
@@ -9,38 +10,6 @@ namespace {
 
 // A live client may be about to submit a call that no machine has, such as one behind its window.
 constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
-
-using ClientsByModel = std::map<std::string, const ClientDescription*>;
-
-// Returns one connected client for each model id that the job's own clients name or serve.
-ClientsByModel ListOwnModels(const Job& job) {
-  ClientsByModel models;
-  for (const JobRank& rank : job.ranks) {
-    if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
-    const ClientDescription& client = job.FindClient(rank.client)->description;
-    if (client.HasModel()) models.emplace(client.model_id, &client);
-  }
-  return models;
-}
-
-ClientsByModel ListWorkerModels(const WorkerTable& workers) {
-  ClientsByModel models;
-  for (const MachineId machine : workers.GetAttachedMachines().ToVector()) {
-    const ClientDescription& client = workers.GetWorker(machine).client;
-    models.emplace(client.model_id, &client);
-  }
-  return models;
-}
-
-// While no worker is attached, the next one most likely has the model of the one that left last.
-std::string FindLatestModel(const WorkerTable& workers, int machine_count) {
-  const WorkerRecord* latest = &workers.GetWorker(0);
-  for (int machine = 1; machine < machine_count; ++machine) {
-    const WorkerRecord& worker = workers.GetWorker(machine);
-    if (worker.detach_position > latest->detach_position) latest = &worker;
-  }
-  return latest->client.model_id;
-}
 
 // True if an active client has no rank in the job's next call, since its ranks have returned one by
 // one, for later calls. The job must not start without it, or it would miss the restart.
@@ -54,12 +23,6 @@ bool HasAbsentClient(const Job& job) {
     if (rank.IsInCall(job.next_index)) clients.erase(rank.client);
   }
   return !clients.empty();
-}
-
-std::string DescribeModel(const ClientDescription& client) {
-  return client.model_id.empty()
-             ? fmt::format("{} has no model_id", client.process)
-             : fmt::format("{} has model_id='{}'", client.process, client.model_id);
 }
 
 }  // namespace
@@ -253,33 +216,25 @@ bool CallCoordinator::ProposeWithoutRanks(const Job& job) {
 }
 
 bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
-  const WorkerTable& workers = proposal_.GetState().workers;
-  ClientsByModel models = ListOwnModels(job);
-  const bool has_own_model = !models.empty();
-  if (!has_own_model) models = ListWorkerModels(workers);
+  const JobModel model =
+      SelectJobModel(job, proposal_.GetState().workers, config_.GetMachineCount());
   const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
                              call.submitted->shape && !call.submitted->shape->is_two_call;
   // The failure below does not reach a rank that awaits the start, so it is not repeated.
   const bool follows_mismatch =
       job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
-  if (needs_workers && models.size() > 1 &&
-      !(has_own_model && (follows_mismatch || call.submitted->shape->IsLabelComparison()))) {
+  if (needs_workers && model.mismatch &&
+      !(model.is_own && (follows_mismatch || call.submitted->shape->IsLabelComparison()))) {
     // All callers have noticed the previous failure, so this one keeps its code.
-    return AddFailure(job, call.layer,
-                      {FailureCode::kModelMismatch,
-                       fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
-                                   DescribeModel(*models.rbegin()->second))},
-                      false);
+    return AddFailure(job, call.layer, *model.mismatch, false);
   }
   const Time worker_deadline = call.submission_time + kWorkerStartTimeout;
-  if (needs_workers && models.empty() && !job.start && now_ < worker_deadline) {
+  if (needs_workers && model.is_guess && !job.start && now_ < worker_deadline) {
     ScheduleJob(job.id, worker_deadline);
     return false;
   }
   // If the clients disagree, the nodes of those with another id fail their first step.
-  proposal_.AddEntry(JobStarted{job.id, models.empty()
-                                            ? FindLatestModel(workers, config_.GetMachineCount())
-                                            : models.rbegin()->first});
+  proposal_.AddEntry(JobStarted{job.id, model.model_id});
   return true;
 }
 

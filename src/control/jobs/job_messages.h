@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/client_messages.h"
+#include "protocol/step_summary.h"
 
 // The messages between the job layers of machines. Each is valid in one epoch, and one that names a
 // Job::version is valid for that version. When either changes, its sender sends it again.
@@ -154,6 +155,20 @@ struct Broadcast {
   HULMESH_FIELDS(number, content)
 };
 
+// To the root: record a start of this non-durable job.
+struct StartRequest {
+  JobId job = 0;
+  std::uint32_t version = 0;
+  std::string model_id;
+  HULMESH_FIELDS(job, version, model_id)
+};
+
+// To the root, which sends the merged summaries of all machines to all members.
+struct SummaryReport {
+  StepSummary summary;
+  HULMESH_FIELDS(summary)
+};
+
 struct AttachRequest {
   ConnectionId connection = 0;
   Attach attach;
@@ -186,9 +201,10 @@ struct WorkerDetachment {
   bool operator==(const WorkerDetachment&) const = default;
 };
 
-using JobMessage = std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest,
-                                CallProgress, AttachRequest, AttachResponse, RankDetachment,
-                                WorkerDetachment, CommitRequest, Broadcast>;
+using JobMessage =
+    std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, CallProgress,
+                 AttachRequest, AttachResponse, RankDetachment, WorkerDetachment, CommitRequest,
+                 Broadcast, StartRequest, SummaryReport, StepSummary>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {
@@ -196,6 +212,7 @@ struct JobOutbox {
   std::vector<CommitRequest> commit_requests;
   std::vector<JobMessage> to_root;
   std::vector<Broadcast::Content> to_members;
+  std::optional<StepSummary> summary;  // From the root to all members, down the epoch's tree.
   std::vector<std::pair<MachineId, JobMessage>> to_machines;
 };
 

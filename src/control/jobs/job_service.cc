@@ -28,13 +28,15 @@ void SendBatches(const std::vector<JobMessage>& messages, Send send) {
 
 JobService::JobService(const ClusterState& state, const LogLimits& limits, Transport& transport,
                        Exchange& exchange, OutcomeFinder& outcomes, ClientChannel& clients,
-                       SyncHandler request_sync, const Time& now)
+                       SyncHandler request_sync, SummaryHandler handle_summary, const Time& now)
     : state_(state),
       transport_(transport),
       exchange_(exchange),
       request_sync_(std::move(request_sync)),
+      handle_summary_(std::move(handle_summary)),
       now_(now),
       calls_(state.machine, state.config, state.registry.jobs, exchange, clients, outbox_, now),
+      non_durable_calls_(state, exchange, clients, outbox_, now),
       sessions_(state, calls_, exchange, clients, outbox_, now),
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
       aggregator_(state.machine, state.registry.jobs, outbox_),
@@ -58,6 +60,7 @@ void JobService::HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery&
 
 void JobService::HandleConnectionClosed(ConnectionId connection) {
   sessions_.HandleClosed(connection);
+  non_durable_calls_.HandleConnectionClosed(connection);
   notifier_.HandleConnectionClosed(connection);
 }
 
@@ -81,6 +84,10 @@ void JobService::HandleMessage(ReceivedMessage received) {
       aggregator_.AddRequest(content);
     } else if constexpr (std::is_same_v<Message, Broadcast>) {
       HandleBroadcast(content);
+    } else if constexpr (std::is_same_v<Message, StepSummary>) {
+      HandleSummary(content);
+    } else if constexpr (std::is_same_v<Message, SummaryReport>) {
+      non_durable_calls_.HandleReport(content);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
       sessions_.HandleAttachResponse(content);
     } else if (RootRole* root = FindRootRole()) {
@@ -101,6 +108,13 @@ void JobService::HandleBroadcast(const Broadcast& broadcast) {
   } else {
     request_sync_(std::get<SyncRequest>(broadcast.content).call);
   }
+}
+
+void JobService::HandleSummary(const StepSummary& summary) {
+  SendBatches({summary}, [&](ByteView batch) {
+    for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, batch, false);
+  });
+  handle_summary_(summary);
 }
 
 void JobService::AnswerInquiry(const Inquiry& inquiry) {
@@ -148,6 +162,7 @@ void JobService::HandleRegistryChanged() {
   aggregator_.HandleRegistryChanged(now_);
   broadcasts_.DropDecidedCalls();
   calls_.HandleRegistryChanged();
+  non_durable_calls_.HandleRegistryChanged();
   sessions_.HandleRegistryChanged();
   are_waiters_outdated_ = true;
 }
@@ -160,6 +175,7 @@ void JobService::HandleEpochEnd() {
   aggregator_.HandleEpochEnd();
   broadcasts_.HandleEpochEnd();
   calls_.HandleEpochEnd();
+  non_durable_calls_.HandleEpochEnd();
   sessions_.HandleEpochEnd();
   notifier_.HandleEpochEnd();
   are_waiters_outdated_ = true;
@@ -184,6 +200,7 @@ void JobService::Poll(Duration scheduling_allowance) {
     }
   }
   calls_.Poll();
+  non_durable_calls_.Poll();
   if (std::exchange(are_waiters_outdated_, false)) notifier_.UpdateWaiters();
   SendReports();
   SendMessages();
@@ -197,6 +214,7 @@ void JobService::SendMessages() {
   };
   for (const Broadcast::Content& content : std::exchange(outbox_.to_members, {}))
     HandleBroadcast({broadcasts_.GetLastNumber() + 1, content});
+  if (const auto summary = std::exchange(outbox_.summary, std::nullopt)) HandleSummary(*summary);
   SendBatches(std::exchange(outbox_.to_root, {}), send_to(state_.record.root));
   for (auto& [machine, message] : std::exchange(outbox_.to_machines, {}))
     SendBatches({std::move(message)}, send_to(machine));
@@ -210,7 +228,8 @@ void JobService::SendMessages() {
 Time JobService::GetNextDeadline() const {
   if (!state_.IsServing()) return kNever;
   if (tree_version_ != state_.commit_tree_version) return now_;
-  Time deadline = std::min(sessions_.GetNextDeadline(), calls_.GetNextDeadline());
+  Time deadline = std::min({sessions_.GetNextDeadline(), calls_.GetNextDeadline(),
+                            non_durable_calls_.GetNextDeadline()});
   // A past time means that a transaction is in flight, whose end leads to a poll.
   if (root_ && root_->GetCalls().GetNextDeadline() > now_) {
     deadline = std::min(deadline, root_->GetCalls().GetNextDeadline());

@@ -5,6 +5,7 @@
 #include "control/jobs/broadcast_log.h"
 #include "control/jobs/call_tracker.h"
 #include "control/jobs/client_sessions.h"
+#include "control/jobs/non_durable_calls.h"
 #include "control/jobs/outcome_notifier.h"
 #include "control/jobs/report_aggregator.h"
 #include "control/jobs/root_role.h"
@@ -20,14 +21,16 @@ class JobService {
  public:
   // Takes the call of a SyncRequest.
   using SyncHandler = std::function<void(const CallId&)>;
+  using SummaryHandler = std::function<void(const StepSummary&)>;
 
   // The references must outlive the service. `now` is the node's clock.
   JobService(const ClusterState& state, const LogLimits& limits, Transport& transport,
              Exchange& exchange, OutcomeFinder& outcomes, ClientChannel& clients,
-             SyncHandler request_sync, const Time& now);
+             SyncHandler request_sync, SummaryHandler handle_summary, const Time& now);
 
   [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
   [[nodiscard]] CallTracker& GetCalls() { return calls_; }
+  [[nodiscard]] NonDurableCalls& GetNonDurableCalls() { return non_durable_calls_; }
   void HandleCombine(const CallTracker::Caller& caller, const Combine& combine);
   void HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query);
   void HandleConnectionClosed(ConnectionId connection);
@@ -61,6 +64,7 @@ class JobService {
 
   void HandleMessage(ReceivedMessage received);
   void HandleBroadcast(const Broadcast& broadcast);
+  void HandleSummary(const StepSummary& summary);
   void AnswerInquiry(const Inquiry& inquiry);
   void SendReports();
   // Returns nullptr unless this machine is the serving root.
@@ -70,9 +74,11 @@ class JobService {
   Transport& transport_;
   Exchange& exchange_;
   const SyncHandler request_sync_;
+  const SummaryHandler handle_summary_;
   const Time& now_;
   JobOutbox outbox_;
   CallTracker calls_;
+  NonDurableCalls non_durable_calls_;
   ClientSessions sessions_;
   OutcomeNotifier notifier_;
   ReportAggregator aggregator_;

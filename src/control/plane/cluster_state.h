@@ -10,7 +10,8 @@
 
 namespace hulmesh {
 
-// What one machine knows about the cluster. Only its ControlPlane changes it.
+// What one machine knows about the cluster. Only its ControlPlane changes it, apart from
+// `non_durable_step_count`.
 struct ClusterState {
   // `cluster_config` must outlive the state.
   ClusterState(const ClusterConfig& cluster_config, MachineId local_machine,
@@ -25,12 +26,17 @@ struct ClusterState {
   // True for a member whose registry has reached its epoch.
   [[nodiscard]] bool IsServing() const { return is_member && registry.epoch == record.epoch; }
   [[nodiscard]] bool IsRoot() const { return is_member && record.root == machine; }
+  // Only its changes have a meaning.
+  [[nodiscard]] std::uint64_t GetEndedStepCount() const {
+    return registry.decided_step_count + non_durable_step_count;
+  }
 
   const ClusterConfig& config;
   const MachineId machine;
   const std::uint64_t incarnation;
   LinkStateDatabase link_states;
   Registry registry;
+  std::uint64_t non_durable_step_count = 0;  // Of the summaries that this process has got.
   // Advisory: the members whose link states name no available worker.
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.

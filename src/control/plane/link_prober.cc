@@ -58,7 +58,7 @@ void LinkProber::Poll(bool is_waiting) {
 }
 
 void LinkProber::RecordOutcomes() {
-  const std::uint64_t total_count = state_.registry.decided_step_count;
+  const std::uint64_t total_count = state_.GetEndedStepCount();
   const auto count =
       static_cast<std::int64_t>(total_count - std::exchange(decided_step_count_, total_count));
   if (count > 0)

@@ -41,8 +41,13 @@ void DemandRecorder::HandleOutcome(const Outcome& outcome) {
     for (float& count : statistics.pick_counts) count = count < kMinTokenCount ? 0 : count * decay;
     if (statistics.token_count < kMinTokenCount) statistics = {};
   }
-  if (call.empty() || !outcome.ranks.Contains(machine_)) return;
-  std::vector<ExpertId>& expert_ids = call.mapped();
+  if (!call.empty() && outcome.ranks.Contains(machine_))
+    AddTokens(outcome.layer, std::move(call.mapped()));
+}
+
+void DemandRecorder::AddTokens(std::size_t layer, std::vector<ExpertId> expert_ids) {
+  if (layer >= layers_.size()) return;
+  DemandStatistics& statistics = layers_[layer];
   NormalizeTokens(expert_ids);
   if (expert_ids.empty()) return;
   statistics.pick_counts.resize(config_.expert_count);

@@ -78,6 +78,11 @@ struct HandleTimeout {
   CallId call;
 };
 
+// Closes the calls of non-durable jobs before these. A step tag has the same effect on its job.
+struct CloseCalls {
+  std::vector<CallId> first_open_calls;
+};
+
 // Answered with CallInspected.
 struct InspectCall {
   std::uint64_t request_id = 0;
@@ -91,6 +96,7 @@ using ShardCommand =
     std::variant<shard_command::InstallSnapshot, shard_command::EndEpoch,
                  shard_command::RetainSources, shard_command::SetCaller, shard_command::OpenSource,
                  shard_command::BeginRound, shard_command::DropSource, shard_command::PassBarrier,
-                 shard_command::HandleTimeout, shard_command::InspectCall>;
+                 shard_command::HandleTimeout, shard_command::CloseCalls,
+                 shard_command::InspectCall>;
 
 }  // namespace hulmesh

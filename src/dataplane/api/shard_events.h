@@ -31,6 +31,7 @@ struct SourceProgress {
   std::uint32_t job_version = 0;
   // Two-call mode: the other ranks have passed the barrier without this one. Final.
   bool has_missed_barrier = false;
+  std::uint32_t refused_count = 0;
 };
 
 // The call must fail. The shard sends no more tokens of the source.

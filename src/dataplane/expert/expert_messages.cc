@@ -16,7 +16,8 @@ ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work) {
              .token_index = work.token_index,
              .slots = std::move(request.slots),
              .row = work.row,
-             .model_hash = tag.model_hash};
+             .model_hash = tag.model_hash,
+             .has_high_priority = tag.has_high_priority != 0};
   message.clear();
   AppendClientMessage(request, message);
   return message;

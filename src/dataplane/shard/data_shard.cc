@@ -37,6 +37,27 @@ void DataShard::CloseDecidedSteps() {
       entry = steps_.upper_bound({call.job, UINT64_MAX});
     }
   }
+  std::erase_if(first_open_indexes_, [&](const auto& entry) {
+    return context_.snapshot->IsDecided({entry.first, UINT64_MAX});
+  });
+}
+
+void DataShard::CloseEarlierCalls(const CallId& first_open_call) {
+  CallIndex& index = first_open_indexes_[first_open_call.job];
+  if (first_open_call.index <= index) return;
+  const CallId first{first_open_call.job, std::exchange(index, first_open_call.index)};
+  active_sources_.erase(active_sources_.lower_bound(first),
+                        active_sources_.lower_bound(first_open_call));
+  steps_.erase(steps_.lower_bound(first), steps_.lower_bound(first_open_call));
+}
+
+void DataShard::CloseEarlierCalls(const StepTag& tag) {
+  if (!tag.IsDurable() && tag.index >= tag.open_call_count)
+    CloseEarlierCalls(CallId{tag.job, CallIndex{tag.index} + 1 - tag.open_call_count});
+}
+
+void DataShard::Apply(const shard_command::CloseCalls& command) {
+  for (const CallId& call : command.first_open_calls) CloseEarlierCalls(call);
 }
 
 // A call whose ranks are all lost may never be decided. The log of a serving machine has the ranks
@@ -63,6 +84,7 @@ void DataShard::Apply(const shard_command::SetCaller& command) {
 
 void DataShard::Apply(shard_command::OpenSource command) {
   const CallId call = command.source.call;
+  CloseEarlierCalls(command.tag);
   if (Step* step = FindOrOpenStep(call))
     active_sources_[call] = &step->OpenSource(std::move(command));
 }
@@ -193,6 +215,7 @@ StepProgress DataShard::GetProgress() const {
 StepStream* DataShard::FindOrOpenStream(const StepTag& tag) {
   const Transport& transport = context_.transport;
   if (tag.epoch < transport.GetAdmissionEpoch() || tag.epoch > transport.GetEpoch()) return nullptr;
+  CloseEarlierCalls(tag);
   Step* step = FindOrOpenStep(tag.GetCall());
   if (step == nullptr || tag.epoch < step->GetOldestEpoch()) return nullptr;
   return &step->OpenRelay(tag).GetStream();
@@ -210,6 +233,8 @@ Step* DataShard::FindStep(const CallId& call) const {
 
 Step* DataShard::FindOrOpenStep(const CallId& call) {
   if (context_.snapshot->IsDecided(call)) return nullptr;
+  const auto first_open = first_open_indexes_.find(call.job);
+  if (first_open != first_open_indexes_.end() && call.index < first_open->second) return nullptr;
   std::unique_ptr<Step>& step = steps_[call];
   if (step == nullptr) step = std::make_unique<Step>(context_, expert_host_, two_call_steps_, call);
   return step.get();

@@ -57,12 +57,15 @@ class DataShard final : private StepRecordHandler {
   void Apply(shard_command::DropSource command);
   void Apply(shard_command::PassBarrier command);
   void Apply(shard_command::HandleTimeout command);
+  void Apply(const shard_command::CloseCalls& command);
   void Apply(shard_command::InspectCall command);
 
   [[nodiscard]] Step* FindStep(const CallId& call) const;
-  // Returns nullptr if the call is decided.
+  // Returns nullptr if the call is decided or closed.
   [[nodiscard]] Step* FindOrOpenStep(const CallId& call);
   void CloseDecidedSteps();
+  void CloseEarlierCalls(const CallId& first_open_call);
+  void CloseEarlierCalls(const StepTag& tag);
   void CloseAbandonedRelays();
   [[nodiscard]] shard_event::ShardStatus MakeStatus() const;
 
@@ -70,7 +73,8 @@ class DataShard final : private StepRecordHandler {
   ExpertHost expert_host_{context_};
   TwoCallSteps two_call_steps_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
-  std::map<CallId, Source*> active_sources_;  // Those that are not over.
+  std::map<CallId, Source*> active_sources_;       // Those that are not over.
+  std::map<JobId, CallIndex> first_open_indexes_;  // Of non-durable jobs.
   shard_event::ShardStatus reported_status_;
 };
 

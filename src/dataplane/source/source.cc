@@ -27,7 +27,8 @@ Source::Source(ShardContext& context, shard_command::OpenSource command)
 shard_event::SourceProgress Source::DescribeProgress() const {
   return {.source = id_,
           .are_tokens_finished = IsOver() && !has_failed_,
-          .epoch = round_ ? round_->relay->GetTag().epoch : 0};
+          .epoch = round_ ? round_->relay->GetTag().epoch : 0,
+          .refused_count = refused_count_};
 }
 
 void Source::Fail(decltype(shard_event::SourceFailed::cause) cause) {
@@ -165,11 +166,15 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
     RoundPartialSums(sums, context_.config.hidden_size, row.data());
     result.row = row;
   }
-  if (std::optional<Failure> failure = batch_->UseResultMemory()) return Fail(std::move(*failure));
+  if (tag_.IsDurable()) {
+    if (std::optional<Failure> failure = batch_->UseResultMemory())
+      return Fail(std::move(*failure));
+    context_.environment.StoreResult(id_, result, backup_paths);
+  }
   is_unfinished_[token_index] = false;
   --unfinished_count_;
   SetStage(token_index, Stage::kIdle);
-  context_.environment.StoreResult(id_, result, backup_paths);
+  refused_count_ += refused_slots != 0 ? 1 : 0;
   AppendClientMessage(ResultRow{tag_.index, result}, client_output_);
   if (client_output_.size() >= kClientBatchBytes) FlushClientOutput();
 }

@@ -137,6 +137,7 @@ class Source {
   std::shared_ptr<const SourceBatch> batch_;
   std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
   std::uint32_t unfinished_count_;
+  std::uint32_t refused_count_ = 0;
   AttemptTable attempts_;
   bool has_failed_ = false;
   std::unique_ptr<Round> round_;

@@ -172,7 +172,7 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   WakeNeighbors();
   const Time now = ReadClock();
   heartbeats_.RecordRound(now);
-  const std::uint64_t step_count = node_.GetDecidedStepCount();
+  const std::uint64_t step_count = node_.GetEndedStepCount();
   if (std::exchange(decided_step_count_, step_count) != step_count ||
       link_bytes >= kActiveRoundBytes) {
     heartbeats_.SetActiveUntil(now + kActiveTime);

@@ -49,9 +49,11 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
 }
 
 ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
-                                BenchExperts& experts, WeightSlots& slots) {
-  ClientOptions options{.ranks{ranks.begin(), ranks.end()}};
+                                BenchExperts& experts, WeightSlots& slots, bool is_durable) {
+  ClientOptions options{.ranks{ranks.begin(), ranks.end()}, .is_durable = is_durable};
   if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
+    Require(is_durable,
+            "--no-durable needs a cluster on one host, since only commits keep the hosts in step");
     options.world.resize(config.GetMachineCount());
     std::iota(options.world.begin(), options.world.end(), 0);
     options.group_name = "bench";
@@ -114,7 +116,7 @@ class BenchRun {
         report_(scenario, "bench"),
         weight_slots_(config_, options.expert_load_time),
         client_(state_directory.GetRoot(),
-                MakeClientOptions(config_, ranks_, experts, weight_slots_)) {}
+                MakeClientOptions(config_, ranks_, experts, weight_slots_, options.is_durable)) {}
 
   RunReport Run() {
     for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {

@@ -19,6 +19,7 @@ struct BenchOptions {
   // acknowledgements at the end of the pass. Otherwise one step is in flight, or as many as an
   // explicit `--window` allows.
   bool is_pipelined = false;
+  bool is_durable = true;        // As in ClientOptions.
   double timeout_seconds = 600;  // For each step.
   Duration expert_load_time{};   // Per expert and layer that moves to a client-hosted worker.
   // Called after each step of a batch, between two timed steps.

@@ -100,7 +100,8 @@ StepRecord BenchStep::MakeRecord() const {
                     .step_seconds = GetSeconds(times_.submitted, times_.acknowledged)};
   for (const MachineId rank : ranks_) record.token_count += tokens_.GetTokenCount(rank);
   if (result_) {
-    record.extra_fields = {{"cluster_step", result_->step},
+    record.is_durable = result_->step != kNoStep;
+    record.extra_fields = {{"cluster_step", record.is_durable ? Json(result_->step) : Json()},
                            {"lost_ranks", result_->lost_ranks},
                            {"time_breakdown", MakeTimeBreakdown(times_)}};
   } else {

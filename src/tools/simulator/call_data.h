@@ -78,6 +78,7 @@ struct SimulatedCall final : ClientCall {
   std::uint64_t position = 0;
   std::uint64_t previous_error_count = 0;  // Exceptions that the caller had got before this call.
   std::string model_id;                    // Of the client, when it sent the call.
+  Time model_change_time{};                // Of that model id.
   Time start_time{};
   Epoch first_epoch = 0;  // The oldest epoch of the client's nodes at `start_time`.
   bool follows_unresolved_outcome = false;  // Of its caller, since the last failed step.

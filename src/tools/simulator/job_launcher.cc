@@ -34,7 +34,11 @@ JobLauncher::Process& JobLauncher::StartProcess(std::size_t slot, bool has_other
                          .group = scheduler_.GetRandom()() | 1U,
                          .ranks = setup.ranks,
                          .world = MachineSet(setup.ranks)};
-  if (setup.group && setup_.groups[*setup.group].world != options.world) {
+  if (setup.group) {
+    options.is_durable = setup_.groups[*setup.group].is_durable;
+    options.has_high_priority = setup_.groups[*setup.group].has_high_priority;
+  }
+  if (setup.group && options.is_durable && setup_.groups[*setup.group].world != options.world) {
     options.group = 2 * (*setup.group + 1);
     options.world = setup_.groups[*setup.group].world;
   }
@@ -238,8 +242,13 @@ void JobLauncher::HandleCallChanged(Process& process, const SimulatedCallPointer
   if (!call->IsAcknowledged() || !call->outcome) return;
   process.progress_time = call->start_time;
   // The output checker has judged the refusals.
+  const auto has_refusal = [](const RankData& data) {
+    return std::ranges::any_of(data.output.GetRefusedSlots(), std::identity());
+  };
+  const bool has_refusals =
+      call->outcome->totals.refused_count > 0 || std::ranges::any_of(call->rank_data, has_refusal);
   if (call->outcome->ranks.ToSet() == process.client->GetOptions().world &&
-      (call->outcome->totals.refused_count == 0 || call->description.is_two_call)) {
+      (!has_refusals || call->description.is_two_call)) {
     process.complete_progress_time = call->start_time;
   }
 }

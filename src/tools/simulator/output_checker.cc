@@ -29,7 +29,8 @@ OutputChecker::OutputChecker(const RunHistory& history)
     : history_(history), config_(history.GetCluster().GetConfig()) {}
 
 void OutputChecker::CheckCall(const SimulatedCall& call) {
-  if (call.outcome) {
+  const bool is_durable = call.client->GetOptions().is_durable;
+  if (call.outcome && is_durable) {
     const RecordedStep* step = history_.FindStep(call.outcome->call);
     Require<Error>(
         step != nullptr && step->outcome == *call.outcome && call.id == step->outcome.call,
@@ -42,7 +43,7 @@ void OutputChecker::CheckCall(const SimulatedCall& call) {
   for (std::size_t index = 0; index < call.rank_data.size(); ++index) {
     if (call.HasRows(index)) CheckRows(call, index, call.rank_data[index].output);
   }
-  if (call.is_complete) CheckAcknowledgement(call);
+  if (call.is_complete && is_durable) CheckAcknowledgement(call);
 }
 
 void OutputChecker::CheckOutcome(const Outcome& outcome) const {
@@ -118,25 +119,52 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
                  "early outputs: the rows of {} have changed for rank={}", DescribeCall(call),
                  rank);
   if (!is_new) return;
+  if (call.client->GetOptions().is_durable) {
+    CheckTokens(call, rank_index, rows, call.id ? history_.FindRun(*call.id) : nullptr);
+  } else {
+    CheckNonDurableTokens(call, rank_index, rows);
+  }
+  for (const SlotMask slots : rows.GetRefusedSlots())
+    ++(slots == 0 ? counts_.verified_count : counts_.refused_count);
+}
+
+void OutputChecker::CheckNonDurableTokens(const SimulatedCall& call, std::size_t rank_index,
+                                          const ReceivedRows& rows) {
+  const JobId job = call.id.value().job;
+  const std::span<const JobRun> runs = history_.GetRuns(job);
+  const auto [entry, is_new] =
+      possible_runs_.try_emplace({job, call.previous_error_count, call.model_change_time});
+  std::vector<std::size_t>& indexes = entry->second;
+  for (std::size_t index = 0; is_new && index < runs.size(); ++index) indexes.push_back(index);
+  std::string violation = fmt::format("P2: {} runs before its job", DescribeCall(call));
+  std::erase_if(indexes, [&](std::size_t index) {
+    try {
+      CheckTokens(call, rank_index, rows, &runs[index]);
+      return false;
+    } catch (const Error& error) {
+      violation = error.what();
+      return true;
+    }
+  });
+  if (indexes.empty()) throw Error(violation);
+}
+
+void OutputChecker::CheckTokens(const SimulatedCall& call, std::size_t rank_index,
+                                const ReceivedRows& rows, const JobRun* run) {
+  const MachineId rank = call.client->GetOptions().ranks[rank_index];
+  const RankInput& input = call.rank_data[rank_index].input;
   const MemberBounds members = history_.GetMemberBounds(call.first_epoch);
   for (std::uint32_t index = 0; index < input.token_count; ++index) {
-    const Token token{call,
-                      rank,
-                      index,
-                      input,
-                      input.GetExperts(index, config_.top_k),
-                      members,
-                      call.id ? history_.FindRun(*call.id) : nullptr};
+    const Token token{call,    rank, index, input, input.GetExperts(index, config_.top_k),
+                      members, run};
     Require<Error>(rows.HasRow(index) != input.IsPadding(index, config_.top_k),
                    "P1: a row is missing, or padding has one: {}", token.Describe());
     const SlotMask refused_slots = rows.GetRefusedSlots()[index];
-    if (refused_slots == 0) {
-      if (rows.HasRow(index)) CheckSum(token, rows.GetRow(index));
-      ++counts_.verified_count;
-      continue;
+    if (refused_slots != 0) {
+      CheckRefusal(token, refused_slots);
+    } else if (rows.HasRow(index)) {
+      CheckSum(token, rows.GetRow(index));
     }
-    CheckRefusal(token, refused_slots);
-    ++counts_.refused_count;
   }
 }
 
@@ -173,6 +201,7 @@ bool OutputChecker::HasSourceMissedEpoch(const Token& token, Epoch epoch) const 
 void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> row) {
   const std::string violation = FindSumViolation(token, row);
   if (violation.empty()) return;
+  if (!token.call.client->GetOptions().is_durable) throw Error(violation);
   Token stale_token = token;
   stale_token.run = history_.FindRunWithMember(token.call.id.value(), token.rank);
   if (!FindSumViolation(stale_token, row).empty()) throw Error(violation);
@@ -296,7 +325,7 @@ SlotMask OutputChecker::FindRefusableSlots(const Token& token, const Placement& 
 
 MachineSet OutputChecker::FindServingHosts(const Token& token) const {
   if (config_.expert_mode == ExpertMode::kBuiltin) return token.members.certain;
-  const JobRun* run = history_.FindRun(token.call.id.value());
+  const JobRun* run = token.run;
   MachineSet hosts;
   for (const SimulatedClient* client : history_.GetClients()) {
     const SessionOptions& options = client->GetOptions();

@@ -38,6 +38,12 @@ class OutputChecker {
     [[nodiscard]] std::string Describe() const;
   };
 
+  void CheckTokens(const SimulatedCall& call, std::size_t rank_index, const ReceivedRows& rows,
+                   const JobRun* run);
+  // The log does not say which run a non-durable call has. All calls between two exceptions or
+  // model changes of a client must fit the same one.
+  void CheckNonDurableTokens(const SimulatedCall& call, std::size_t rank_index,
+                             const ReceivedRows& rows);
   void CheckAcknowledgement(const SimulatedCall& call);
   void CheckError(const SimulatedCall& call) const;
   void CheckRefusal(const Token& token, SlotMask refused_slots);
@@ -69,6 +75,8 @@ class OutputChecker {
   // An evicted source gives early outputs in the run that it knows, although the job may have
   // started again without it. These count only if the step commits with those rows.
   std::map<std::pair<const SimulatedCall*, MachineId>, std::string> stale_run_violations_;
+  // By job, exception count and time of the model id: the indexes of the runs that fit so far.
+  std::map<std::tuple<JobId, std::uint64_t, Time>, std::vector<std::size_t>> possible_runs_;
   std::uint64_t announced_step_count_ = 0;
   std::uint64_t early_output_count_ = 0;
   TokenCounts counts_;

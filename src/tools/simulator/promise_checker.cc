@@ -22,6 +22,7 @@ PromiseChecker::PromiseChecker(SimulatedCluster& cluster, SimulatedRequester& re
 void PromiseChecker::HandleCallChanged(const SimulatedCallPointer& call) {
   history.AddCall(call);
   outputs.CheckCall(*call);
+  if (!call->client->GetOptions().is_durable) return non_durable_calls.CheckCall(call);
   if (call->IsAcknowledged() && call->outcome) storage.RecordAcknowledgement(*call);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/simulator/log_checker.h"
+#include "tools/simulator/non_durable_checker.h"
 #include "tools/simulator/storage_checker.h"
 
 namespace hulmesh {
@@ -18,6 +19,7 @@ class PromiseChecker {
   RunHistory history;
   OutputChecker outputs;
   StorageChecker storage;
+  NonDurableChecker non_durable_calls{history};
   // For the rules of a particular run. Called before the history has the entry.
   std::function<void(const LogEntry&)> on_entry;
 

@@ -26,6 +26,9 @@ class RandomRun {
                              std::holds_alternative<ClientAttached>(entry);
       if (is_change && scheduler_.DrawBool(0.5)) run_.launcher.WakeCallers();
     };
+    run_.checker.non_durable_calls.on_failure = [this](const Failure& failure) {
+      CheckFailure(failure, /*is_cleanup=*/false);
+    };
   }
 
   // Throws Error at the first violation.
@@ -110,6 +113,10 @@ class RandomRun {
         std::ranges::all_of(history_.GetCalls(id), [&](const SimulatedCallPointer& call) {
           return call->FindError<RankLost>() || !has_caller(call);
         });
+    CheckFailure(failure, is_cleanup);
+  }
+
+  void CheckFailure(const Failure& failure, bool is_cleanup) const {
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
         failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;

@@ -101,16 +101,18 @@ CallerOptions DrawCallerOptions(Scheduler& scheduler, const RandomSetup& setup) 
       .kind = scheduler.DrawChoice<CallerKind>({CallerKind::kContinue, CallerKind::kSynchronize}),
       .pass_length = scheduler.DrawChoice<std::uint64_t>({2, 2, 4, 6, 12})};
   options.max_think_time = 2 * setup.fault_time * options.pass_length / setup.call_count;
-  options.is_two_call = setup.config.expert_mode == ExpertMode::kClient && scheduler.DrawBool(0.35);
+  options.is_two_call = setup.groups.back().is_durable &&
+                        setup.config.expert_mode == ExpertMode::kClient && scheduler.DrawBool(0.35);
   options.overlaps_dispatches = options.is_two_call && scheduler.DrawBool(0.4);
   if (options.pass_length % 3 == 0 && setup.config.GetWindow() >= 3) options.overlap_count = 3;
   options.combines_in_reverse = options.overlaps_dispatches && scheduler.DrawBool(0.5);
   return options;
 }
 
-void AddGroup(Scheduler& scheduler, RandomSetup& setup) {
+void AddGroup(Scheduler& scheduler, RandomSetup& setup, bool is_durable) {
   const int machine_count = setup.config.GetMachineCount();
-  MachineSet& world = setup.groups.emplace_back().world;
+  MachineSet& world =
+      setup.groups.emplace_back(GroupSetup{{}, is_durable, scheduler.DrawBool(0.25)}).world;
   const auto rank_probability = scheduler.DrawChoice<double>({1, 1, 0.5, 0.1});
   world.Insert(scheduler.DrawIndex(machine_count));
   for (int machine = 0; machine < machine_count; ++machine) {
@@ -122,7 +124,7 @@ void AddGroup(Scheduler& scheduler, RandomSetup& setup) {
   const bool serves_experts = setup.config.expert_mode == ExpertMode::kClient &&
                               setup.groups.size() == 1 && scheduler.DrawBool(0.5);
   const int process_count =
-      setup.focus == Focus::kJobs
+      setup.focus == Focus::kJobs && is_durable
           ? 8
           : scheduler.DrawChoice<int>({1, 2, 2, 3, std::min(machine_count, 8)});
   for (std::vector<MachineId>& ranks : DrawRankLists(scheduler, world, process_count)) {
@@ -176,7 +178,7 @@ std::string RandomSetup::Describe() const {
       config.fsync, config.data_thread_count, max_token_count, has_model_ids,
       has_unbounded_timeouts, caller_fault_probability, config.rebalance_slot_count);
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    text += ", group";
+    text += groups[group].is_durable ? ", group" : ", non-durable group";
     for (const ProcessSetup& process : processes) {
       if (process.group != group) continue;
       const CallerOptions& caller = process.caller;
@@ -224,9 +226,14 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
   setup.has_model_ids = scheduler.DrawBool(0.5);
   setup.are_experts_deterministic = scheduler.DrawBool(0.5);
   DrawFaultCounts(scheduler, setup);
+  // The first group may be the workers.
+  const bool has_non_durable_group = scheduler.DrawBool(0.35);
+  const bool is_first = scheduler.DrawBool(0.5);
+  if (has_non_durable_group && is_first) AddGroup(scheduler, setup, /*is_durable=*/false);
   for (int count = scheduler.DrawChoice<int>({1, 1, 1, 2, 3}); count > 0; --count) {
-    AddGroup(scheduler, setup);
+    AddGroup(scheduler, setup, /*is_durable=*/true);
   }
+  if (has_non_durable_group && !is_first) AddGroup(scheduler, setup, /*is_durable=*/false);
   if (setup.config.expert_mode == ExpertMode::kClient) AddWorkers(scheduler, setup);
   if (machine_count <= 4 && setup.call_count < 20 && scheduler.DrawBool(0.03)) {
     // Fills the source's window and needs several file writes and transfer windows.

@@ -19,6 +19,8 @@ inline constexpr LogLimits kSmallLogLimits{.fragment_bytes = 200,
 
 struct GroupSetup {
   MachineSet world;
+  bool is_durable = true;  // Otherwise each of its processes is a job of its own.
+  bool has_high_priority = false;
 };
 
 // One client or worker, which a new process replaces when it has ended.

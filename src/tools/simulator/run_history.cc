@@ -94,6 +94,12 @@ const JobRun* RunHistory::FindRun(const CallId& call) const {
   return next == runs->second.begin() ? nullptr : &next[-1];
 }
 
+std::span<const JobRun> RunHistory::GetRuns(JobId job) const {
+  const auto found = runs_.find(job);
+  if (found == runs_.end()) return {};
+  return found->second;
+}
+
 const JobRun* RunHistory::FindRunWithMember(const CallId& call, MachineId machine) const {
   const JobRun* run = FindRun(call);
   while (run != nullptr && !run->members.Contains(machine)) {

@@ -91,7 +91,8 @@ class RunHistory {
   [[nodiscard]] std::span<const Execution> GetExecutions(const TokenKey& token) const;
   // Returns the job's latest run that starts at or before the call, or nullptr.
   [[nodiscard]] const JobRun* FindRun(const CallId& call) const;
-  // The same among the runs at whose start `machine` was a member.
+  [[nodiscard]] std::span<const JobRun> GetRuns(JobId job) const;
+  // The same as FindRun among the runs at whose start `machine` was a member.
   [[nodiscard]] const JobRun* FindRunWithMember(const CallId& call, MachineId machine) const;
   // Returns whether the log omits the rank from the call, which is committed or undecided.
   [[nodiscard]] bool IsRankLost(const CallId& call, MachineId rank) const;

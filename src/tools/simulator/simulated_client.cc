@@ -226,6 +226,7 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   call->needs_join |= submit.needs_join;
   call->error_end_index = submit.error_end_index;
   call->model_id = options_.client.model_id;
+  call->model_change_time = model_change_time_;
   // The client no longer waits for its job to start.
   std::erase_if(waits_, [](const Wait& wait) { return wait.is_skip; });
   cluster_.ReachPoint(ProtocolPoint::kSubmitted, options_.ranks[rank_index]);

@@ -69,7 +69,9 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
   const StepMetrics& metrics = record.metrics;
   Json json{{"step", record.step},
             {"layer", record.layer},
-            {"status", record.is_acknowledged ? "acknowledged" : "failed"},
+            {"status", !record.is_acknowledged ? "failed"
+                       : record.is_durable     ? "acknowledged"
+                                               : "completed"},
             {"token_count", record.token_count}};
   if (!record.is_acknowledged) json["failure_reason"] = record.failure_reason;
   if (record.results) {

@@ -30,7 +30,8 @@ struct TokenCounts {
 struct StepRecord {
   std::uint64_t step = 0;  // Counts the steps of the run, from 0.
   int layer = 0;
-  bool is_acknowledged = true;
+  bool is_acknowledged = true;  // Or, unless `is_durable`, completed.
+  bool is_durable = true;
   std::string failure_reason;
   std::uint64_t token_count = 0;       // With padding.
   std::optional<TokenCounts> results;  // Empty for the planner, as is `step_seconds`.

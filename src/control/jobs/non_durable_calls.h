@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "control/jobs/call_tracker.h"
+#include "control/plane/cluster_state.h"
+
+namespace hulmesh {
+
+// Takes this rank's calls of non-durable jobs from their submission to a CallEnded. The job's only
+// client decides them, so the log has none of them, and they need the root only for the job's
+// start. The reasons are in journal/non-durable-jobs.md.
+class NonDurableCalls {
+ public:
+  // The references must outlive the object. `now` is the node's clock.
+  NonDurableCalls(const ClusterState& state, Exchange& exchange, ClientChannel& clients,
+                  JobOutbox& outbox, const Time& now)
+      : state_(state), exchange_(exchange), clients_(clients), outbox_(outbox), now_(now) {}
+
+  using Caller = CallTracker::Caller;
+  // These ignore a call that has ended, and throw CorruptData if the message violates the protocol.
+  void HandleMessage(const Caller& caller, Submit submit);
+  void HandleMessage(const Caller& caller, const TokenRows& rows);
+  void HandleMessage(const Caller& caller, const Cancel& cancel);
+  void HandleMessage(const Caller& caller, const CallsRetired& message);
+  void HandleReport(const SummaryReport& report);
+
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleEpochEnd();
+  void HandleRegistryChanged();
+  // Requires that this machine is serving.
+  void Poll();
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct OpenCall {
+    ConnectionId connection = 0;
+    ClientId client = 0;
+    std::uint16_t layer = 0;
+    std::uint32_t token_count = 0;
+    LogPosition min_start_position = 0;
+    Time deadline = kNever;  // kNever once it has passed.
+    Time start_time = kNever;
+    LogPosition start_position = 0;  // Of the job's start under which it runs.
+    std::optional<Failure> failure;
+  };
+  struct JobState {
+    Time worker_deadline{};
+    CallIndex end_index = 0;
+    std::optional<std::uint32_t> requested_version;  // Of the StartRequest in this epoch.
+    std::map<CallIndex, OpenCall> calls;
+  };
+
+  // Returns nullptr unless `client` has this rank, and it is active.
+  [[nodiscard]] const Job* FindActiveJob(JobId id, ClientId client) const;
+  [[nodiscard]] OpenCall* FindCall(const CallId& id);
+  // Ends the calls of `job` that `is_lost` selects, as those of a lost rank.
+  template <typename Predicate>
+  void AbandonCalls(JobId job, Predicate is_lost);
+  // Returns whether the call has ended.
+  [[nodiscard]] bool AdvanceCall(const CallId& id, OpenCall& call, JobState& job_state);
+  void StartCall(const Job& job, const CallId& id, OpenCall& call, JobState& job_state);
+  void ExpireCall(const CallId& id, OpenCall& call);
+  void EndCall(const CallId& id, const OpenCall& call, LogPosition min_start_position = 0);
+  // Returns the summary that is sent next.
+  [[nodiscard]] StepSummary& EditSummary();
+
+  const ClusterState& state_;
+  Exchange& exchange_;
+  ClientChannel& clients_;
+  JobOutbox& outbox_;
+  const Time& now_;
+  std::map<JobId, JobState> jobs_;
+  StepSummary summary_;  // On the root, it includes the reports of other machines.
+  Time summary_time_ = kNever;
+};
+
+}  // namespace hulmesh
