@@ -9,9 +9,6 @@ namespace {
 
 constexpr std::size_t kOtherBytesPerBulkByte = 15;
 
-// A job's turn ends after this many bytes. A change of the job costs a step tag.
-constexpr std::size_t kTurnBytes = 8 << 10;
-
 // The parts of a head up to this size are joined, which is faster than hashing them one by one.
 constexpr std::size_t kStackHeadBytes = 4 << 10;
 
@@ -84,11 +81,8 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
   byte_count_ -= size;
   const Rank& rank = bucket.rank;
   if (rank.traffic_class == TrafficClass::kStep) {
-    turn_bytes_ = size + (std::exchange(turn_job_, rank.job) == rank.job ? turn_bytes_ : 0);
-    if (turn_bytes_ >= kTurnBytes) {
-      ++turn_job_;
-      turn_bytes_ = 0;
-    }
+    run.wakes_receiver |= turns_.IsOvertaking();
+    turns_.Charge(static_cast<std::int64_t>(size));
   }
   if (rank.traffic_class == TrafficClass::kBulk) {
     bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
@@ -110,34 +104,32 @@ void LinkQueue::RemoveStream(const StepStream& stream) {
 }
 
 void LinkQueue::EndEpoch(bool keeps_streams) {
-  std::vector<Bucket*> kept_buckets;
-  std::erase_if(order_, [&](Bucket* bucket) {
-    if (!keeps_streams || bucket->stream == nullptr) return false;
-    kept_buckets.push_back(bucket);
-    return true;
-  });
+  // Only control records outlive an epoch, and those precede all others.
+  for (std::size_t index = order_.size(); index-- > 0;) {
+    const Bucket& bucket = *order_[index];
+    if (bucket.rank.traffic_class != TrafficClass::kControl &&
+        (!keeps_streams || bucket.stream == nullptr)) {
+      RemoveBucket(index);
+    }
+  }
   std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
   FrameChecksum unused_checksum(0);
-  for (ChunkedBytes record; !IsEmpty(); record.Clear()) {
+  for (ChunkedBytes record;
+       !IsEmpty() && order_.front()->rank.traffic_class == TrafficClass::kControl; record.Clear()) {
     const RecordAttributes attributes = GetFrontAttributes();
     PopRun(0, record, unused_checksum);
     if (attributes.outlives_epoch)
       kept_records.emplace_back(attributes, ConcatenateBytes(record.parts));
   }
   for (const auto& [attributes, record] : kept_records) Push(attributes, {record}, {});
-  // Only control records outlive an epoch, and those precede all streams.
-  order_.insert(order_.end(), kept_buckets.begin(), kept_buckets.end());
 }
 
 std::size_t LinkQueue::GetFrontIndex() const {
   const Rank& first = order_.front()->rank;
   const Rank& last = order_.back()->rank;
   if (bulk_debt_bytes_ == 0 && last.traffic_class == TrafficClass::kBulk) return order_.size() - 1;
-  if (first.traffic_class != TrafficClass::kStep || first.job == last.job) return 0;
-  const std::size_t index = FindBucket({TrafficClass::kStep, turn_job_});
-  const bool is_step =
-      index < order_.size() && order_[index]->rank.traffic_class == TrafficClass::kStep;
-  return is_step ? index : 0;
+  if (first.traffic_class != TrafficClass::kStep || first.job == turns_.GetJob()) return 0;
+  return FindBucket({TrafficClass::kStep, turns_.GetJob()});
 }
 
 std::size_t LinkQueue::GetTurnBytes(std::size_t index) const {
@@ -145,9 +137,8 @@ std::size_t LinkQueue::GetTurnBytes(std::size_t index) const {
   const Rank& last = order_.back()->rank;
   if (rank.traffic_class == TrafficClass::kBulk) return 0;
   const std::size_t size = last.traffic_class == TrafficClass::kBulk ? bulk_debt_bytes_ : SIZE_MAX;
-  if (rank.traffic_class != TrafficClass::kStep || order_.front()->rank.job == last.job)
-    return size;
-  return std::min(size, kTurnBytes - (turn_job_ == rank.job ? turn_bytes_ : 0));
+  if (rank.traffic_class != TrafficClass::kStep) return size;
+  return std::min<std::size_t>(size, turns_.GetRemainingAmount());
 }
 
 std::size_t LinkQueue::FindBucket(const Rank& rank) const {
@@ -166,6 +157,8 @@ LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   for (; index < order_.size() && order_[index]->rank == rank; ++index) {
     if (order_[index]->stream == stream) return *order_[index];
   }
+  if (rank.traffic_class == TrafficClass::kStep)
+    turns_.AddJob(rank.job, stream != nullptr && stream->tag.has_high_priority != 0);
   Bucket& bucket = AllocateBucket();
   bucket.rank = rank;
   bucket.stream = stream;
@@ -190,6 +183,13 @@ void LinkQueue::RemoveBucket(std::size_t index) {
   }
   bucket.bytes.Clear();
   order_.erase(order_.begin() + static_cast<std::ptrdiff_t>(index));
+  const auto has_same_job = [&](std::size_t other) {  // Index -1 wraps.
+    return other < order_.size() && order_[other]->rank.traffic_class == TrafficClass::kStep &&
+           order_[other]->rank.job == bucket.rank.job;
+  };
+  if (bucket.rank.traffic_class == TrafficClass::kStep && !has_same_job(index - 1) &&
+      !has_same_job(index))
+    turns_.RemoveJob(bucket.rank.job);
   if (std::less()(&bucket, &inline_buckets_.front()) ||
       std::less()(&inline_buckets_.back(), &bucket)) {
     free_extra_buckets_.push_back(&bucket);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/compact_queue.h"
+#include "base/job_turns.h"
 #include "dataplane/transport/byte_queue.h"
 #include "dataplane/transport/frame.h"
 #include "protocol/link_records.h"
@@ -62,7 +63,7 @@ struct RecordRun {
 // The head of a record is the concatenation of the parts.
 using RecordParts = std::initializer_list<ByteView>;
 
-// The records that wait for one link, ordered by class. Jobs take turns with equal bytes. A job's
+// The records that wait for one link, ordered by class. Jobs take turns as JobTurns says. A job's
 // backups go first, and its other records are ordered by call, priority and arrival. While bulk
 // records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
@@ -120,6 +121,8 @@ class LinkQueue {
   };
   // Control, backups and the priorities of one step.
   static constexpr std::size_t kInlineBucketCount = 7;
+  static constexpr std::int64_t kTurnBytes = 8 << 10;  // A change of the job costs a step tag.
+  static constexpr std::int64_t kBurstBytes = 4 * kTurnBytes;
 
   [[nodiscard]] std::size_t GetFrontIndex() const;
   // Returns how many bytes the bucket at `index`, which has the turn, may send before another.
@@ -134,8 +137,7 @@ class LinkQueue {
   std::size_t byte_count_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
-  JobId turn_job_ = 0;               // The first job from this one on has the turn.
-  std::size_t turn_bytes_ = 0;       // Sent in this turn.
+  JobTurns turns_{kTurnBytes, kBurstBytes};  // Has the jobs with buckets of TrafficClass::kStep.
   bool bypasses_cache_ = false;
   // Each separate allocation would cost an address translation in each round.
   std::array<Bucket, kInlineBucketCount> inline_buckets_;
