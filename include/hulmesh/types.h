@@ -92,9 +92,10 @@ struct StepTimes {
 };
 
 // An acknowledged step, whose results are complete and stored on several machines; or the early
-// outputs of PendingStep::GetOutputs, whose `lost_ranks` are only those of this client.
+// outputs of PendingStep::GetOutputs, whose `lost_ranks` are only those of this client; or a step
+// of a client that is not durable.
 struct StepResult {
-  std::uint64_t step = 0;           // Unique in the cluster. kNoStep for early outputs.
+  std::uint64_t step = 0;           // Unique in the cluster. kNoStep unless it is acknowledged.
   std::vector<RankOutput> outputs;  // For the client's ranks that were not lost; ascending.
   std::vector<int> lost_ranks;      // The ranks of the group that the step excludes; ascending.
   StepTimes times;

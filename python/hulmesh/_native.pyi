@@ -59,8 +59,10 @@ class ClientOptions:
     group_name: str
     model_id: str
     has_fixed_placement: bool
+    is_durable: bool
     expert_concurrency: int
     expert_slot_count: int
+    def set_high_priority(self) -> None: ...
     def set_timeout(self, seconds: float, /) -> None: ...
     def set_expert_callbacks(self, single: ExpertCallback, grouped: ExpertCallback, /) -> None: ...
     def set_weight_callbacks(

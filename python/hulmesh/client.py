@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
@@ -52,6 +52,7 @@ from hulmesh.results import (
 from hulmesh.steps import DispatchHandle, PendingStep, is_interrupt
 
 _MAX_SLOT_COUNT = 8192
+_NO_STEP = 2**64 - 1
 
 
 class _Call(NamedTuple):
@@ -71,14 +72,15 @@ class Client:
         self,
         native: _native.Client,
         state_dir: str,
-        world: list[int],
+        options: _native.ClientOptions,
         worker: Worker,
         timeout: float,
     ) -> None:
         self.ranks = native.get_ranks()
         self.settings = native.get_settings()
         self._native = native
-        self._world = set(world or self.ranks)
+        self._world = set(options.world or self.ranks)
+        self._is_durable = options.is_durable
         self._state_dir = state_dir
         self._worker = worker
         self._timeout = timeout
@@ -252,6 +254,8 @@ class Client:
         A lost rank fails the iteration. With `allow_lost_ranks` on all ranks, it fails only for a
         client that has lost all of its ranks.
         """
+        if not self._is_durable:
+            raise InvalidArgument("run_iteration needs durable=True, since an iteration commits")
         seconds = convert_seconds(self._timeout if timeout is None else timeout)
         index = convert_integer(index, "index", 0, INDEX_LIMIT)
         validate_flag(allow_lost_ranks, "allow_lost_ranks")
@@ -312,7 +316,7 @@ class Client:
         if isinstance(ticket, PendingStep):
             start_time = time.monotonic()
             pending, ticket = ticket, ticket._get_ticket(seconds)
-            if ticket.job == 0 and ticket.call_index != 0:
+            if ticket.job == 0 and ticket.call_index not in (0, _NO_STEP):
                 raise pending._record_wait_timeout(f"the call has no index after timeout={seconds}")
             seconds = seconds and max(seconds - (time.monotonic() - start_time), 0)
         elif isinstance(ticket, OutcomeUnknown):
@@ -338,7 +342,7 @@ class Client:
         Raises StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable or Unavailable.
         """
         output = self._native.fetch(
-            convert_unsigned(step, "step"),
+            _NO_STEP if step is None else convert_unsigned(step, "step"),
             convert_integer(rank, "rank"),
             convert_timeout(timeout),
         )
@@ -348,7 +352,8 @@ class Client:
 
     def release(self, step: int, *, timeout: float | None = None) -> None:
         """Frees the stored results of all ranks of `step`."""
-        self._native.release(convert_unsigned(step, "step"), convert_timeout(timeout))
+        number = _NO_STEP if step is None else convert_unsigned(step, "step")
+        self._native.release(number, convert_timeout(timeout))
 
     def get_placement(self, *, timeout: float | None = None) -> list[list[int]]:
         """Returns the `physical_to_logical_map` in use: one row, or one per layer."""
@@ -531,6 +536,8 @@ def connect(
     tensors: bool = False,
     trainable: bool = False,
     device: object = None,
+    durable: bool = True,
+    priority: Literal["normal", "high"] = "normal",
     timeout: float = 60,
 ) -> Client:
     """Connects to the cluster of `state_dir`.
@@ -567,6 +574,11 @@ def connect(
         device: A GPU such as "cuda", on which the expert function gets its rows, and `fetch`
             returns its results. Implies `tensors`. The worker's functions run on the stream that
             is current now.
+        durable: If False, no result is stored and no step is committed: a step ends when its rows
+            have arrived, and its `step` is None. After its first step, the job goes on without
+            etcd and the root. Excludes peers, `dispatch`, `run_iteration` and `get_outcome`.
+        priority: On links and in the workers' queues, the tokens of "high" jobs overtake those of
+            "normal" jobs. Jobs of one class take turns.
         timeout: Seconds for connecting, and the default of every call.
     """
     options = _native.ClientOptions()
@@ -581,6 +593,14 @@ def connect(
         if not isinstance(text, str):
             raise InvalidArgument(f"{name}={text!r} is not a string")
         setattr(options, name, text)
+    validate_flag(durable, "durable")
+    if trainable and not durable:
+        raise InvalidArgument("trainable=True needs durable=True")
+    options.is_durable = bool(durable)
+    if not isinstance(priority, str) or priority not in ("normal", "high"):
+        raise InvalidArgument(f'priority={priority!r} is neither "normal" nor "high"')
+    if priority == "high":
+        options.set_high_priority()
     options.has_fixed_placement = bool(fixed_placement or trainable)
     options.expert_concurrency = convert_integer(expert_concurrency, "expert_concurrency", 1, 1025)
     if expert_slot_count is not None:
@@ -600,7 +620,7 @@ def connect(
     worker.set_callbacks(options)
     deadline = time.monotonic() + timeout
     native = _native.connect(os.fsencode(state_dir), options)
-    client = Client(native, os.path.abspath(state_dir), options.world, worker, timeout)
+    client = Client(native, os.path.abspath(state_dir), options, worker, timeout)
     try:
         native.wait_for_first_loads(max(deadline - time.monotonic(), 0))
     except BaseException:

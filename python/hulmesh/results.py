@@ -88,7 +88,7 @@ class StepResult(Mapping[int, RankResult]):
 
     `step` is the step number. `lost_ranks` lists the ranks of the group that the step excludes;
     indexing with one of them raises RankLost. For outputs before the acknowledgement, `step` is
-    None and `lost_ranks` has only ranks of this client.
+    None and `lost_ranks` has only ranks of this client. With `durable=False`, it is always None.
     """
 
     def __init__(

@@ -134,6 +134,8 @@ void BindConnect(py::module_& module) {
       .def_readwrite("has_fixed_placement", &ClientOptions::has_fixed_placement)
       .def_readwrite("expert_concurrency", &ClientOptions::expert_concurrency)
       .def_readwrite("expert_slot_count", &ClientOptions::expert_slot_count)
+      .def_readwrite("is_durable", &ClientOptions::is_durable)
+      .def("set_high_priority", [](ClientOptions& options) { options.priority = Priority::kHigh; })
       .def("set_timeout",
            [](ClientOptions& options, double seconds) { options.timeout = Timeout(seconds); })
       .def("set_expert_callbacks",

@@ -21,6 +21,7 @@ from history_checker.history import (
     Fetch,
     InstalledPlacement,
     LinkReset,
+    NonDurableCall,
     Outage,
     ProgressWindow,
     Status,
@@ -62,6 +63,22 @@ def test_promises_hold_with_builtin_experts(recorded_history):
         "calls with early outputs",
     ):
         assert checker.counts[name] > 0
+
+
+def test_promises_hold_for_non_durable_jobs(hulmesh_path, tmp_path):
+    history = record_episodes(
+        hulmesh_path, tmp_path, ["crash", "pause"], window=2, pipelined=True, non_durable_jobs=True
+    )
+    assert list_promises(history) == set()
+    first, second = [call for call in history.get_events(NonDurableCall) if call.is_complete()][:2]
+    for promise, changes in (
+        ("P4", {"step": 0}),
+        ("P1", {"results": second.results}),
+        ("availability", {"status": FAILED, "failure_reason": "TIMEOUT"}),
+    ):
+        history.events.append(dataclasses.replace(first, **changes))
+        assert promise in list_promises(history)
+        history.events.pop()
 
 
 @pytest.mark.parametrize(

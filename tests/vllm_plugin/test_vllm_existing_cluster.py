@@ -1,4 +1,4 @@
-"""`vllm serve` joins a running cluster, with a model of vLLM's Transformers back end."""
+"""`vllm serve` and an expert server join a running cluster, with vLLM's Transformers back end."""
 
 import json
 
@@ -6,6 +6,7 @@ import torch
 import transformers
 from vllm_support import (
     PROMPTS,
+    Server,
     assert_equal_within_rounding,
     complete_prompt,
     make_environment,
@@ -16,7 +17,7 @@ from vllm_support import (
 import hulmesh
 
 
-def test_engine_on_an_existing_cluster_answers_as_plain_vllm(tmp_path):
+def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
     torch.manual_seed(0)
     config = transformers.OlmoeConfig(
         vocab_size=256,
@@ -33,17 +34,22 @@ def test_engine_on_an_existing_cluster_answers_as_plain_vllm(tmp_path):
     transformers.OlmoeForCausalLM(config).to(torch.bfloat16).save_pretrained(model)
     environment = make_environment(tmp_path)
     sizes = {"experts": 4, "top_k": 2, "hidden": 128, "layers": 2}
-    with hulmesh.LocalCluster("2x1x1", expert_mode="client", replicas=2, **sizes) as cluster:
+    with hulmesh.LocalCluster("2x1x1", expert_mode="client", **sizes) as cluster:
         options = json.dumps({"state_dir": str(cluster.state_dir), "rank": 1})
         flags = ("--load-format=hulmesh", f"--model-loader-extra-config={options}")
+        server_arguments = ("hulmesh.vllm.expert_server", model, "--rank=0")
+        server_arguments += (f"--state-dir={cluster.state_dir}",)
         with (
             start_plain_server(tmp_path, environment, model, *flags) as engine,
             start_plain_server(tmp_path, environment, model) as plain,
+            Server(tmp_path, environment, *server_arguments, has_port=False) as expert_server,
         ):
+            expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
             answers = []
             for server in (engine, plain):
                 server.wait_for_port()
                 answers.append([complete_prompt(server.get_url(), each) for each in PROMPTS])
     assert "rank=1 serves model_id=olmoe-" in engine.read_log()
+    assert expert_server.process.returncode == 0
     assert "Hulmesh:" not in plain.read_log()
     assert_equal_within_rounding(*answers)

@@ -177,6 +177,18 @@ def test_no_request_fails_while_a_node_restarts(launcher, send_requests, run_hul
         run_hulmesh("up", flag)
 
 
+def test_no_request_waits_while_etcd_is_paused(launcher, send_requests):
+    pid_paths = Path(launcher.get_state_dir(), "etcd").glob("*/pid")
+    pids = [int(path.read_text().split()[0]) for path in pid_paths]
+    assert len(pids) == 3
+    with contextlib.ExitStack() as cleanup:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            cleanup.callback(os.kill, pid, signal.SIGCONT)
+        with send_requests(RANKS):
+            pass
+
+
 def test_no_request_fails_while_another_engine_is_killed_and_restarts(launcher, send_requests):
     with send_requests([0, 1]) as wait_for_answers:
         os.killpg(launcher.wait_for_pid(2), signal.SIGKILL)

@@ -115,10 +115,11 @@ def list_descendants(pid):
 class Server:
     """Runs a Python module that serves on a loopback address of its own, from port 8000."""
 
-    def __init__(self, directory, environment, *arguments):
+    def __init__(self, directory, environment, *arguments, has_port=True):
         self.host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self._log_path = directory / f"{self.host}.log"
-        command = [sys.executable, "-m", *map(str, arguments), *ENGINE_FLAGS, f"--host={self.host}"]
+        command = [sys.executable, "-m", *map(str, arguments), *ENGINE_FLAGS]
+        command += [f"--host={self.host}"] if has_port else []
         with self._log_path.open("w") as log:
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
 
@@ -131,6 +132,10 @@ class Server:
 
     def read_log(self):
         return self._log_path.read_text(errors="replace")
+
+    def wait_for_log(self, text):
+        wait_until(lambda: text in self.read_log() or self.process.poll() is not None)
+        assert text in self.read_log(), self.read_log()[-8000:]
 
     def get_url(self, rank=0):
         return f"http://{self.host}:{8000 + rank}"

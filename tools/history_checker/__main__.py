@@ -35,6 +35,7 @@ OPTION_HELP = {
     "call_timeout": "the timeout of each client call, in seconds",
     "retain_steps": "the cluster's --retain-steps",
     "seconds": "how long to keep the load running",
+    "non_durable_jobs": "also run two jobs with durable=False",
     "episodes": "stop after this many fault episodes",
     "kinds": "the fault episodes to draw from",
 }

@@ -57,6 +57,10 @@ STAGES: dict[str, dict[str, str]] = {
         "rebalancing": f"--torus 4x3x2 {STREAMING_FLAGS} --replicas 1 --rebalance-slots 24 "
         "--hidden 512 --workers 4 --model-id model --window 4 --pipelined "
         f"--kinds {REBALANCING_KINDS}",
+        "non_durable": f"--torus 3x3x2 {DECODING_FLAGS} --non-durable-jobs "
+        f"--kinds {MACHINE_FAULTS} cut_link etcd_member etcd_majority cluster_restart",
+        "non_durable_workers": f"--torus 3x2x2 {STREAMING_FLAGS} --workers 4 --window 2 "
+        f"--non-durable-jobs --kinds {JOB_KINDS} etcd_majority",
         "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
     },
     "threads": {

@@ -25,6 +25,7 @@ from .history import (
     History,
     InstalledPlacement,
     LinkReset,
+    NonDurableCall,
     ProgressWindow,
     RankResult,
     Resolution,
@@ -70,6 +71,7 @@ class HistoryChecker:
         self._history = history
         self._header = history.header
         self._calls = history.get_events(Call)
+        self._non_durable_calls = history.get_events(NonDurableCall)
         self._submissions = {get_key(item): item for item in history.get_events(Submission)}
         self._outcomes: dict[int, list[Outcome]] = defaultdict(list)  # By step.
         self._steps: dict[CallKey, int] = {}
@@ -115,6 +117,9 @@ class HistoryChecker:
             violations.append(Violation("link", reset.time, reset.line))
         for call in self._calls:
             violations += self._check_status(call)
+            violations += self._check_results(call)
+        for call in self._non_durable_calls:
+            violations += self._check_non_durable_call(call)
             violations += self._check_results(call)
         for step, outcomes in self._outcomes.items():
             violations += self._check_step(outcomes)
@@ -275,7 +280,7 @@ class HistoryChecker:
         for window in self._history.get_events(ProgressWindow):
             progressing_clients = {
                 call.client
-                for call in self._calls
+                for call in [*self._calls, *self._non_durable_calls]
                 if window.start <= call.start
                 and call.end <= window.end
                 and call.status == ACKNOWLEDGED
@@ -345,6 +350,28 @@ class HistoryChecker:
             yield Violation("deadline", call.end, f"{describe_call(call)} took {duration:.1f} s")
         if call.status == UNKNOWN and get_key(call) not in self._resolved_keys:
             yield Violation("outcome", call.end, f"{describe_call(call)} was never resolved")
+
+    def _check_non_durable_call(self, call: Call) -> Iterator[Violation]:
+        """It has no step, and does not fail for etcd or for another job's client."""
+        self.counts[f"non-durable calls {call.status}"] += 1
+        name = describe_call(call)
+        if call.step is not None:
+            yield Violation("P4", call.end, f"{name} is not durable, but has a step number")
+        if call.end - call.start > self._header.call_timeout + DEADLINE_SLACK_SECONDS:
+            yield Violation("deadline", call.end, f"{name} took {call.end - call.start:.1f} s")
+        if call.status == ACKNOWLEDGED:
+            yield from self._check_ranks(call, call)
+            return
+        is_isolated = set(call.ranks) <= self.timeline.find_affected_machines(call.start, call.end)
+        has_new_worker = not self._header.model_id and any(
+            episode.affected_hosts for episode in self.timeline.find_episodes(0, call.end)
+        )
+        permitted_reasons = {"TIMEOUT", "ABANDONED"} if is_isolated else set()
+        permitted_reasons |= {"OWNER_CHANGE"} if has_new_worker else set()
+        if call.failure_reason not in permitted_reasons and not (
+            call.status == RANK_LOST and is_isolated
+        ):
+            yield Violation("availability", call.end, f"{name}: {call.status}: {call.message}")
 
     def _check_results(self, call: Call) -> Iterator[Violation]:
         """Checks the rows that a call returned, also the early outputs of one that failed."""
@@ -440,6 +467,8 @@ class HistoryChecker:
             )
         served_ranks = {result.rank for result in call.results}
         for outage in self.timeline.find_covering_outages(call.start, call.end):
+            if outage.blocks_only_commits and isinstance(call, NonDurableCall):
+                continue
             if all(served_ranks.intersection(side) for side in outage.sides):
                 yield Violation("P2", call.end, f"{name} has results of unreachable {outage.sides}")
 

@@ -48,6 +48,7 @@ class ClientPool:
         self.writer = self.cluster.writer
         self.ranks = sorted(self.cluster.machine_hosts)
         self.clients: list[RunningClient] = []
+        self.non_durable_clients: list[RunningClient] = []  # No episode stops these.
         self.workers: list[RunningWorker] = []
         self._started_count = 0
 
@@ -68,12 +69,23 @@ class ClientPool:
             world=self.ranks if self.shares_group else ranks,
             serves_experts=self.header.expert_api == "streaming" and self.worker_count == 0,
         )
+        self.clients.append(self._start_client_process(spec))
+
+    def start_non_durable_clients(self) -> None:
+        """Starts a job of one rank, as a serving engine is, and one of the host's other ranks."""
+        first_rank, *other_ranks = reversed(self._divide_ranks(1)[0])
+        for ranks in filter(None, ([first_rank], sorted(other_ranks))):
+            number = self.allocate_client_number()
+            spec = ClientSpec(number, -2 - number, ranks, ranks, False, is_durable=False)
+            self.non_durable_clients.append(self._start_client_process(spec))
+
+    def _start_client_process(self, spec: ClientSpec) -> RunningClient:
         progress = CONTEXT.RawValue(ClientProgress, 0, 0, 0, -1, -1)
-        state_directory = self.cluster.machine_hosts[ranks[0]].state_directory
+        state_directory = self.cluster.machine_hosts[spec.ranks[0]].state_directory
         process = start_process(
             run_client, self.header, spec, progress, state_directory, self.record_directory
         )
-        self.clients.append(RunningClient(spec, progress, process))
+        return RunningClient(spec, progress, process)
 
     def _divide_ranks(self, process_count: int) -> list[list[int]]:
         """Returns the ranks of `process_count` processes on each host."""
@@ -135,9 +147,10 @@ class ClientPool:
         """Lets each client finish its calls and close, and records abnormal exits."""
         episode = Episode("job end", time.monotonic())
         self.mark_ranks_affected(episode, self.ranks)
-        for client in self.clients:
+        clients = [*self.clients, *self.non_durable_clients]
+        for client in clients:
             client.progress.is_stopping = True
-        for client in self.clients:
+        for client in clients:
             client.process.join(RESOLUTION_TIMEOUT_SECONDS)
             exit_code = client.process.exitcode
             error = "" if exit_code == 0 else f"exit code {exit_code}"
@@ -145,5 +158,6 @@ class ClientPool:
             text = f"stop client={client.spec.number}"
             self.writer.append_event(Command(text, episode.start, time.monotonic(), error))
         self.clients.clear()
+        self.non_durable_clients.clear()
         episode.end = time.monotonic()
         self.writer.append_event(episode)

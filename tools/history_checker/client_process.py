@@ -23,6 +23,7 @@ from .history import (
     Call,
     Header,
     HistoryWriter,
+    NonDurableCall,
     Resolution,
     Submission,
     encode_result,
@@ -56,6 +57,7 @@ class ClientSpec:
     ranks: list[int]
     world: list[int]
     serves_experts: bool
+    is_durable: bool = True
 
 
 def begin_call(writer: HistoryWriter, submission: Submission) -> Call:
@@ -123,6 +125,7 @@ class ClientProcess:
             ranks=spec.ranks,
             world=spec.world,
             group_name=str(spec.group),
+            durable=spec.is_durable,
             timeout=header.call_timeout,
             **(make_worker_options(header) if spec.serves_experts else {}),
         ) as client:
@@ -141,7 +144,10 @@ class ClientProcess:
         self._progress.started_count += 1
         self._position += 1
         submission.start = time.monotonic()
-        call = begin_call(self._writer, submission)
+        if spec.is_durable:
+            call = begin_call(self._writer, submission)
+        else:
+            call = NonDurableCall(**dataclasses.asdict(submission))
         self._pending.append((call, self._start_step(client, call, inputs)))
 
     def _start_step(self, client: Any, call: Call, inputs: StepInputs) -> Callable[[], Any]:
@@ -204,7 +210,7 @@ class ClientProcess:
         error = complete_call(call, wait_for_result)
         self._writer.append_event(call)
         if error is None:
-            self._progress.acknowledged_step = call.step
+            self._progress.acknowledged_step = -1 if call.step is None else call.step
             self._progress.acknowledged_count = call.sequence + 1
             if call.is_complete():
                 self._progress.complete_count = call.sequence + 1

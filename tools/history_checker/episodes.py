@@ -283,6 +283,7 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
     if is_majority:
         with recorder.record_outage(recorder.torus.machines, blocks_only_commits=True):
             time.sleep(recorder.header.call_timeout + 1)
+            recorder.wait_for_non_durable_steps()
     else:
         recorder.wait_for_steps(3)
     wipes_disk = removal == "restart" and not is_majority and recorder.random.random() < 0.5

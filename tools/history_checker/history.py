@@ -87,6 +87,11 @@ class Call(Submission):
 
 
 @dataclass
+class NonDurableCall(Call):
+    """A call of a client with `durable=False`. ACKNOWLEDGED only says that it has returned rows."""
+
+
+@dataclass
 class Resolution:
     """The answer of `get_outcome` for a call that did not return its outcome."""
 
@@ -214,7 +219,8 @@ class Episode:
 
 
 Event = (
-    Header | Submission | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow
+    (Header | Submission | Call | NonDurableCall | Resolution | Fetch | Command | Status | Outage)
+    | ProgressWindow
 ) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | InstalledPlacement | Episode)
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]

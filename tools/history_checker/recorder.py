@@ -103,13 +103,14 @@ class Recorder:
         step_count: int = 1,
         requires_all_machines: bool = False,
         sides: Iterable[Iterable[int]] = ((),),
+        clients: list[RunningClient] | None = None,
     ) -> None:
         """Waits until each client has an acknowledgement of its `step_count`-th next call.
 
         The machines of one of `sides` are cut off. A client without another rank is not awaited.
         """
         start = time.monotonic()
-        clients = self.pool.clients
+        clients = self.pool.clients if clients is None else clients
         counter = "complete_count" if requires_all_machines else "acknowledged_count"
         targets = {
             client.spec.number: client.progress.started_count + step_count for client in clients
@@ -132,6 +133,10 @@ class Recorder:
             self.record_status()
             raise RunAborted
 
+    def wait_for_non_durable_steps(self) -> None:
+        if self.pool.non_durable_clients:
+            self.wait_for_steps(requires_all_machines=True, clients=self.pool.non_durable_clients)
+
     def start_job(self) -> None:
         """Starts the workers and the clients. A job waits only briefly for absent workers."""
         self.pool.start_workers()
@@ -148,6 +153,7 @@ class Recorder:
         if self.header.expert_api == "streaming":
             self.wait_for_status("all workers", lambda status: not status.get("absent_workers"))
         self.wait_for_steps(requires_all_machines=True)
+        self.wait_for_non_durable_steps()
         self.wait_for_repair()
 
     def wait_for_acknowledgement(self) -> int:

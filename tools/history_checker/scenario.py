@@ -55,6 +55,7 @@ class Scenario(ClientSettings):
     rebalance_slots: int = 0
     data_threads: int = 1
     no_fsync: bool = False
+    non_durable_jobs: bool = False
     episodes: int = 1000
     kinds: list[str] = field(default_factory=lambda: list(UNPRIVILEGED_KINDS))
 
@@ -111,6 +112,7 @@ def open_recorder(
         ):
             yield Recorder(cluster, pool, Path(scratch_directory))
     finally:
+        pool.clients += pool.non_durable_clients
         pool.kill_clients()
         pool.kill_workers()
 
@@ -120,6 +122,11 @@ def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
     deadline = time.monotonic() + scenario.seconds
     recorder.start_job()
     recorder.wait_for_recovery()
+    if scenario.non_durable_jobs:
+        if scenario.expert_api == "two_call":
+            raise ValueError("--non-durable-jobs needs another --expert-api than two_call")
+        recorder.pool.start_non_durable_clients()
+        recorder.wait_for_non_durable_steps()
     # An unlimited link has no rate that a fault could lower.
     excluded_kinds = ("slow_link", "drain") if scenario.link_rate == "unlimited" else ()
     all_kinds = [kind for kind in scenario.kinds if kind not in excluded_kinds]

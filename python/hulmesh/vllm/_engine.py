@@ -15,22 +15,18 @@ from vllm.model_executor.layers.fused_moe.runner.moe_runner import MoERunner
 from vllm.model_executor.models.transformers.moe import TransformersMoERunner
 from vllm.utils.import_utils import resolve_obj_by_qualname
 
+from hulmesh._arguments import Batches
 from hulmesh._model_cluster import check_settings, start_model_cluster
 from hulmesh.client import Client, connect
-from hulmesh.errors import (
-    ClientRejected,
-    Error,
-    ExpertFailed,
-    InvalidArgument,
-    ResultExpired,
-)
+from hulmesh.errors import ClientRejected, Error, ExpertFailed, InvalidArgument
+from hulmesh.results import StepResult
 from hulmesh.vllm._expert_store import ExpertStore
 from hulmesh.vllm._layers import RemoteExperts, register_layers
 from hulmesh.vllm._loader import EngineOptions
 
 # A refusal comes at once, so repeating without a pause would occupy the nodes.
 _RETRY_INTERVAL_SECONDS = 0.05
-_PERMANENT_ERRORS = (ClientRejected, ExpertFailed, InvalidArgument, ResultExpired)
+_PERMANENT_ERRORS = (ClientRejected, ExpertFailed, InvalidArgument)
 # The methods of vLLM's worker that run kernels after its start.
 _KERNEL_METHOD_NAMES = ("execute_model", "sample_tokens", "execute_dummy_batch")
 
@@ -90,10 +86,22 @@ class Engine:
         def warm_up_and_connect(worker: Any) -> Any:
             self._has_begun_warm_up = True
             result = warm_up_model(worker)
-            self._connect_worker(worker.device)
+            self._client = self._connect_worker(worker.device)
+            self._repeat_step(self._client, 0, {})  # Only a job's first step needs etcd.
             return result
 
         worker_class.compile_or_warm_up_model = warm_up_and_connect
+
+    def serve_experts(self, model: Any, device: Any) -> None:
+        """In place of any pass: frees the model's own weights, and serves until an exception."""
+        for parameter in model.parameters():
+            parameter.data = parameter.data.new_empty(0)
+        with self._connect_worker(device) as client:
+            while True:
+                try:
+                    client.serve()
+                except ExpertFailed as error:  # Other replicas have served those tokens.
+                    _logger.error("Hulmesh: %s", error)
 
     def _get_initial_experts(self, flags: dict[str, int]) -> list[list[int]]:
         state_dir, rank = self._options.state_dir, self._options.rank
@@ -117,9 +125,9 @@ class Engine:
 
         return call_with_lock
 
-    def _connect_worker(self, device: Any) -> None:
+    def _connect_worker(self, device: Any) -> Client:
         rank, store = self._options.rank, self._store
-        self._client = connect(
+        client = connect(
             self._options.state_dir,
             [rank],
             batched_expert_fn=store.run_experts,
@@ -128,30 +136,32 @@ class Engine:
             model_id=store.model_id,
             tensors=True,
             device=None if device.type == "cpu" else device,
+            durable=False,
         )
         _logger.info("Hulmesh: rank=%d serves model_id=%s", rank, store.model_id)
+        return client
 
     def _exchange_tokens(self, layer: int, x: Any, topk_idx: Any, topk_weights: Any) -> Any:
         if self._client is None:
             # vLLM discards the outputs of its warm-up, which must not wait for other engines.
             self._store.warm_up_kernel(layer, x)
             return torch.zeros_like(x)
-        batch = (x, topk_idx, topk_weights)
+        rank, batch = self._options.rank, (x, topk_idx, topk_weights)
         if x.device.type != "cpu":  # They may be in a workspace that the experts' kernel reuses.
             batch = (x.clone(), topk_idx.clone(), topk_weights.clone())
         self._kernel_lock.release()
         try:
-            return self._repeat_step(self._client, layer, batch)
+            return self._repeat_step(self._client, layer, {rank: batch})[rank].output
         finally:
             self._kernel_lock.acquire()
 
-    def _repeat_step(self, client: Client, layer: int, batch: tuple[Any, Any, Any]) -> Any:
-        """Returns the early outputs, which are final. Has no limit: an exception would end the
-        engine, and with its experts gone, the other engines would follow."""
-        rank, logged_type = self._options.rank, None
+    def _repeat_step(self, client: Client, layer: int, batches: Batches) -> StepResult:
+        """Has no limit: an exception would end the engine, and with its experts gone, the other
+        engines would follow."""
+        logged_type = None
         while True:
             try:
-                return client.submit({rank: batch}, layer).get_outputs()[rank].output
+                return client.exchange(batches, layer)
             except _PERMANENT_ERRORS:
                 raise
             except Error as error:

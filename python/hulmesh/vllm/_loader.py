@@ -75,4 +75,5 @@ class ModelLoader(DefaultModelLoader):
         engine = Engine(vllm_config, self._options)
         model = super().load_model(vllm_config, model_config, prefix)
         engine.attach_model(model)
+        model.hulmesh_engine = engine
         return model
