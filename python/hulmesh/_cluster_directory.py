@@ -6,8 +6,10 @@ import json
 import os
 import subprocess
 import tempfile
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 from hulmesh.errors import Error
 
@@ -80,15 +82,25 @@ def start_shared_cluster(
         marker.write("\n")
 
 
+def _close_lock_files() -> None:
+    for lock_file in _lock_files:
+        lock_file.close()
+
+
+# A forked child must not keep the clusters of a killed parent running.
+_lock_files: weakref.WeakSet[IO[str]] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_close_lock_files)
+
+
 @contextlib.contextmanager
 def hold_directory(path: Path) -> Iterator[None]:
     """Keeps the clusters of the ClusterDirectory at `path` running. Works in any process."""
-    process_id = os.getpid()
     with (path / "lock").open("a") as lock_file:
+        _lock_files.add(lock_file)
         fcntl.flock(lock_file, fcntl.LOCK_SH)
         yield
-        # Forked children share the lock, so closing does not release it, and they must not.
-        if os.getpid() == process_id:
+        # A child that native code has forked shares the lock, so closing may not release it.
+        if not lock_file.closed:
             fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 

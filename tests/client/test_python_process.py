@@ -142,3 +142,23 @@ def test_package_program_and_changelog_have_one_version(run_hulmesh):
     changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
     assert re.findall(r"^## ([\d.]+)", changelog, re.MULTILINE)[0] == hulmesh.__version__
     assert run_hulmesh("--version").stdout.strip() == hulmesh.__version__
+
+
+def test_cluster_stops_if_its_owner_is_killed_beside_a_forked_child():
+    script = """
+cluster = hulmesh.LocalCluster("2x1x1")
+if os.fork() == 0:
+    import time
+    deadline = time.monotonic() + 60
+    while cluster.state_dir.exists() and time.monotonic() < deadline:
+        time.sleep(0.05)
+    print(cluster.state_dir.exists(), flush=True)
+    os._exit(0)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+    assert run_script(script).stdout == "False\n"
+
+
+def test_extension_does_not_load_libxxhash():
+    # That of a conda environment lacks functions of Debian's.
+    assert b"libxxhash.so" not in Path(hulmesh._native.__file__).read_bytes()
