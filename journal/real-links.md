@@ -84,3 +84,15 @@ With four experts on every machine, 4x4x4 has little skew and a load ratio of 1.
 6x6x6 is the largest torus that completed, but not within 10% of the emulated wire. The likely cause is the CPUs: each packet passes TCP, `tbf` and a veth pair, and each node takes itself for the only one on a host of 32 cores.
 8x8x8 at 10 Mbit/s started and verified its healthy, slowed and drained steps. But after `links measure` had overloaded the host, some links were still degraded 60 s later, and the run ended
 without its figures. At 4x4x4 and 6x6x6 that recovery took 15 and 27 s, and 3 s at 3x3x3. The cause is not traced; a link that has measured 1% of 10 Mbit/s is probed only every 52 s. 10x10x10 did not finish in 150 s.
+
+## Cables in one subnet
+
+With four addresses of two cables in one subnet, the kernel routes both links through one interface, and the other cable stays idle without a sign.
+
+| Option | Result |
+|---|---|
+| Bind each link's sockets to its interface | Not built. The listener must be bound too, or the handshake's reply takes the other cable. Behind a switch, Linux answers ARP on any interface, so packets reach a device whose socket is bound to another, and the link never connects |
+| Refuse equal subnets in the wiring file | Prefix lengths are optional there, and host routes make one subnet work |
+| Ask the kernel for the source address of each far end | Chosen. The first `up` fails if that address is another cable's, and prints the route that fixes it. Later starts do not check, since an unplugged cable has no route |
+
+Routing rules that depend on the source address are not consulted, so such a host needs the host routes too.

@@ -17,7 +17,7 @@ struct DashboardArguments {
 int RunDashboard(const DashboardArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   const DashboardOptions& options = arguments.options;
-  if (options.certificate_path.empty() && !ResolveHost(options.address).starts_with("127.")) {
+  if (options.certificate_path.empty() && !IsLoopbackIp(ResolveHost(options.address))) {
     fmt::print(stderr, "hulmesh: warning: without --tls-cert, the network can read the token\n");
   }
   ServeDashboard(state_directory, options, [&](const auto& origin, const auto& token) {
@@ -33,7 +33,7 @@ CommandRunner DefineDashboard(CLI::App& command) {
   DashboardOptions& options = arguments->options;
   command.description("Serve a live page and Prometheus metrics of a cluster");
   AddStateDirectoryOption(command, arguments->state_directory);
-  command.add_option("--address", options.address, "IPv4 address or name; 0.0.0.0 selects all");
+  command.add_option("--address", options.address, "IP address or name; 0.0.0.0 selects all");
   command.add_option("--port", options.port, "TCP port; 0 selects a free one")
       ->check(CLI::Range(0, 65535));
   CLI::Option* certificate =

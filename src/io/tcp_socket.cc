@@ -25,11 +25,29 @@ constexpr int kMaxRetransmissionMilliseconds = 1000;
 // before the link monitor's limit of 30 s.
 constexpr int kMaxUnacknowledgedMilliseconds = 60'000;
 
-sockaddr_in MakeSocketAddress(const TcpAddress& address) {
-  sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
-  Require(inet_pton(AF_INET, address.ip.c_str(), &result.sin_addr) == 1,
-          "ip={} is not an IPv4 address", address.ip);
+union SocketAddress {
+  sockaddr_in6 ipv6;
+  sockaddr_in ipv4;
+  sockaddr generic;
+};
+
+SocketAddress MakeSocketAddress(const TcpAddress& address) {
+  SocketAddress result{};
+  const char* ip = address.ip.c_str();
+  if (inet_pton(AF_INET6, ip, &result.ipv6.sin6_addr) == 1) {
+    result.ipv6.sin6_family = AF_INET6;
+    result.ipv6.sin6_port = htons(address.port);
+  } else {
+    result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+    Require(inet_pton(AF_INET, ip, &result.ipv4.sin_addr) == 1, "ip={} is not an IP address", ip);
+  }
   return result;
+}
+
+FileDescriptor CreateSocket(std::string_view ip, int type) {
+  return FileDescriptor(CheckSystemCall(
+      socket(IsIpv6(ip) ? AF_INET6 : AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+      "create a socket for {}", ip));
 }
 
 void SetOption(const FileDescriptor& socket, int level, int name, int value) {
@@ -38,9 +56,8 @@ void SetOption(const FileDescriptor& socket, int level, int name, int value) {
 }
 
 // Accepted connections inherit these options from their listener.
-FileDescriptor CreateSocket() {
-  FileDescriptor result(CheckSystemCall(
-      socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a TCP socket"));
+FileDescriptor CreateTcpSocket(std::string_view ip) {
+  FileDescriptor result = CreateSocket(ip, SOCK_STREAM);
   SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
   // Reno is the one algorithm that every user may select, and it needs no timers for pacing.
   RequestCongestionControl(result, "reno");
@@ -53,50 +70,65 @@ FileDescriptor CreateSocket() {
   return result;
 }
 
-FileDescriptor CreateUdpSocket() {
-  return FileDescriptor(CheckSystemCall(
-      socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket"));
-}
-
 void BindSocket(const FileDescriptor& socket, const TcpAddress& address, std::string_view action,
                 AddressCheck check = AddressCheck::kRequired) {
   if (check == AddressCheck::kNone) SetOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
-  const sockaddr_in native = MakeSocketAddress(address);
-  CheckSystemCall(bind(socket.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
-                  "{} {}", action, address.ToString());
+  const SocketAddress native = MakeSocketAddress(address);
+  CheckSystemCall(bind(socket.Get(), &native.generic, sizeof(native)), "{} {}", action,
+                  address.ToString());
 }
 
+// Returns an empty string if `address` is of another family than IPv4 and IPv6.
 std::string FormatIp(const sockaddr* address) {
-  std::array<char, INET_ADDRSTRLEN> text{};
-  return inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in*>(address)->sin_addr, text.data(),
-                   text.size());
+  const auto* native = reinterpret_cast<const SocketAddress*>(address);
+  const void* bytes = &native->ipv4.sin_addr;
+  if (address->sa_family == AF_INET6) bytes = &native->ipv6.sin6_addr;
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(address->sa_family, bytes, text.data(), text.size());
+  return text.data();
 }
 
 }  // namespace
 
+bool IsIpv6(std::string_view ip) { return ip.find(':') != ip.npos; }
+
+bool IsLoopbackIp(std::string_view ip) { return ip.starts_with("127.") || ip == "::1"; }
+
+std::string TcpAddress::ToString() const {
+  return IsIpv6(ip) ? fmt::format("[{}]:{}", ip, port) : fmt::format("{}:{}", ip, port);
+}
+
 std::string ResolveHost(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  const std::string name = has_brackets ? host.substr(1, host.size() - 2) : host;
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found);
-  Require(error == 0, "cannot resolve {} to an IPv4 address: {}", host, gai_strerror(error));
+  const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found);
+  Require(error == 0, "cannot resolve {} to an IP address: {}", host, gai_strerror(error));
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    if (entry->ai_family == AF_INET) return FormatIp(entry->ai_addr);
+  }
+  const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6*>(found->ai_addr)->sin6_addr;
+  Require(!IN6_IS_ADDR_LINKLOCAL(&ipv6) && !IN6_IS_ADDR_V4MAPPED(&ipv6),
+          "{} is link-local or IPv4-mapped; use a global or unique local IPv6 address, or IPv4",
+          host);
   return FormatIp(found->ai_addr);
 }
 
 FileDescriptor ListenOnTcpSocket(const TcpAddress& address, AddressCheck check) {
-  FileDescriptor listener = CreateSocket();
+  FileDescriptor listener = CreateTcpSocket(address.ip);
   SetOption(listener, SOL_SOCKET, SO_REUSEADDR, 1);
   BindSocket(listener, address, "listen on", check);
-  CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}:{}", address.ip, address.port);
+  CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}", address.ToString());
   return listener;
 }
 
 FileDescriptor ConnectToTcpSocket(const TcpAddress& address, const std::string& source_ip) {
-  FileDescriptor connection = CreateSocket();
+  FileDescriptor connection = CreateTcpSocket(address.ip);
   if (!source_ip.empty()) BindSocket(connection, {source_ip}, "connect from", AddressCheck::kNone);
-  const sockaddr_in native = MakeSocketAddress(address);
-  std::ignore =
-      connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
+  const SocketAddress native = MakeSocketAddress(address);
+  std::ignore = connect(connection.Get(), &native.generic, sizeof(native));
   return connection;
 }
 
@@ -110,26 +142,26 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 }
 
 FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
-  FileDescriptor result = CreateUdpSocket();
+  FileDescriptor result = CreateSocket(address.ip, SOCK_DGRAM);
   // Linux's default queue sends this class ahead of the links' data.
   SetOption(result, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
+  if (IsIpv6(address.ip)) SetOption(result, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
   BindSocket(result, address, "bind the UDP port", check);
   return result;
 }
 
 FileDescriptor ConnectUdpSocket(const TcpAddress& address) {
-  FileDescriptor socket = CreateUdpSocket();
-  const sockaddr_in native = MakeSocketAddress(address);
-  if (connect(socket.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)) != 0)
-    return {};
+  FileDescriptor socket = CreateSocket(address.ip, SOCK_DGRAM);
+  const SocketAddress native = MakeSocketAddress(address);
+  if (connect(socket.Get(), &native.generic, sizeof(native)) != 0) return {};
   return socket;
 }
 
 std::string FindSourceIp(const std::string& ip) {
   const FileDescriptor socket = ConnectUdpSocket({ip, /*port=*/1});
   if (!socket.IsOpen()) return "";
-  sockaddr_in native{};
-  auto* address = reinterpret_cast<sockaddr*>(&native);
+  SocketAddress native{};
+  sockaddr* address = &native.generic;
   socklen_t size = sizeof(native);
   CheckSystemCall(getsockname(socket.Get(), address, &size), "read the source address for {}", ip);
   return FormatIp(address);
@@ -139,11 +171,8 @@ std::string FindInterface(const std::string& ip) {
   ifaddrs* first = nullptr;
   CheckSystemCall(getifaddrs(&first), "list the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  const in_addr_t expected = MakeSocketAddress({ip}).sin_addr.s_addr;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    if (address != nullptr && address->sin_family == AF_INET &&
-        address->sin_addr.s_addr == expected) {
+    if (entry->ifa_addr != nullptr && FormatIp(entry->ifa_addr) == ip) {
       const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
       return label.substr(0, label.find(':'));
     }
@@ -152,7 +181,7 @@ std::string FindInterface(const std::string& ip) {
 }
 
 FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port) {
-  FileDescriptor result = CreateUdpSocket();
+  FileDescriptor result = CreateSocket(kBroadcastIp, SOCK_DGRAM);
   SetOption(result, SOL_SOCKET, SO_BROADCAST, 1);
   SetOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
   CheckSystemCall(
@@ -163,9 +192,9 @@ FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t p
 }
 
 void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteView bytes) {
-  const sockaddr_in native = MakeSocketAddress(address);
-  std::ignore = sendto(socket.Get(), bytes.data(), bytes.size(), 0,
-                       reinterpret_cast<const sockaddr*>(&native), sizeof(native));
+  const SocketAddress native = MakeSocketAddress(address);
+  std::ignore =
+      sendto(socket.Get(), bytes.data(), bytes.size(), 0, &native.generic, sizeof(native));
 }
 
 TcpCounters ReadTcpCounters(const FileDescriptor& socket) {

@@ -7,18 +7,22 @@
 #include "base/types.h"
 #include "io/file_descriptor.h"
 
-// IPv4 sockets, tuned for links. All descriptors are non-blocking and closed on exec.
+// IPv4 and IPv6 sockets, tuned for links. All descriptors are non-blocking and closed on exec.
 namespace hulmesh {
 
+[[nodiscard]] bool IsIpv6(std::string_view ip);
+[[nodiscard]] bool IsLoopbackIp(std::string_view ip);
+
 struct TcpAddress {
-  std::string ip;  // Dotted decimal.
+  std::string ip;  // Numeric, without brackets.
   std::uint16_t port = 0;
 
   bool operator==(const TcpAddress&) const = default;
-  [[nodiscard]] std::string ToString() const { return ip + ":" + std::to_string(port); }
+  [[nodiscard]] std::string ToString() const;  // As in a URL.
 };
 
-// Returns the dotted decimal address of `host`. Throws InvalidArgument.
+// Returns the numeric address of `host`, and IPv4 if it has both kinds. An IPv6 address may be in
+// brackets. Throws InvalidArgument, also for a link-local IPv6 address.
 [[nodiscard]] std::string ResolveHost(const std::string& host);
 
 // Whether an interface must have a socket's own address already. That of an unplugged cable may

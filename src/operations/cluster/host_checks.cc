@@ -15,6 +15,21 @@ constexpr std::uint64_t kNodeMemoryBytes = 4 << 20;
 constexpr std::uint64_t kEtcdMemoryBytes = 64 << 20;
 constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
 
+// If two cables share a subnet, the kernel sends the traffic of both through one interface.
+void CheckCableRoutes(const PortAddresses& addresses, const std::vector<std::string>& link_ips) {
+  for (const std::optional<LinkAddresses>& link : addresses) {
+    if (!link || !FindInterface(link->remote.ip).empty()) continue;
+    const std::string source_ip = FindSourceIp(link->remote.ip);
+    if (source_ip.empty() || std::ranges::count(link_ips, source_ip) == 0) continue;
+    const std::string expected_interface = FindInterface(link->local.ip);
+    const std::string interface = FindInterface(source_ip);
+    Require(interface == expected_interface,
+            "the route to {0} uses interface {1}, but its cable is on {2}; give each cable its own "
+            "subnet, or run `ip route add {0} dev {2} src {3}`",
+            link->remote.ip, interface, expected_interface, link->local.ip);
+  }
+}
+
 }  // namespace
 
 FreeResources MeasureFreeResources(const StateDirectory& state_directory) {
@@ -64,6 +79,8 @@ void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
       std::ignore = ListenOnTcpSocket(address, check);
       std::ignore = BindUdpSocket(address, check);
     }
+    if (!deployment.link_ips.empty() && check == AddressCheck::kRequired)
+      CheckCableRoutes(deployment.GetPortAddresses(config, machine), deployment.link_ips);
   }
 }
 

@@ -42,11 +42,13 @@ HostEntry ParseHost(std::string name, std::istream& words) {
   }
   if (address.empty()) address = host.name;
   host.ip = ResolveHost(address);
-  if (inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
+  if (!IsIpv6(address) && inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
   // The resolver reads a number with a leading zero as octal.
-  Require(!host.dns_name.empty() || !std::regex_search(address, std::regex(R"((^|\.)0\d)")),
+  Require(!host.dns_name.empty() || IsIpv6(address) ||
+              !std::regex_search(address, std::regex(R"((^|\.)0\d)")),
           "address {} has a leading zero, and would mean {}", address, host.ip);
-  Require(host.ip != "0.0.0.0", "other hosts cannot reach the address 0.0.0.0");
+  Require(host.ip != "0.0.0.0" && host.ip != "::", "other hosts cannot reach the address {}",
+          host.ip);
   return host;
 }
 
@@ -156,7 +158,10 @@ std::vector<HostEntry> ParseHostFile(std::string_view text) {
       HostEntry host = ParseHost(name, words);
       for (const HostEntry& other : hosts) {
         Require(other.name != host.name, "host '{}' is listed twice", name);
-        Require(other.ip.starts_with("127.") == host.ip.starts_with("127."),
+        Require(IsIpv6(other.ip) == IsIpv6(host.ip),
+                "only one of {} ({}) and {} ({}) has an IPv6 address; use one kind for all hosts",
+                other.name, other.ip, host.name, host.ip);
+        Require(IsLoopbackIp(other.ip) == IsLoopbackIp(host.ip),
                 "only one of {} ({}) and {} ({}) is a loopback address; write the addresses out",
                 other.name, other.ip, host.name, host.ip);
       }

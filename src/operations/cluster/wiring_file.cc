@@ -50,6 +50,10 @@ std::vector<std::string> ParseWiringFile(std::string_view text, const Topology& 
     Require(!topology.HasLink(link) || !ips[link].empty(),
             "the wiring file has no address for {} of {}", FormatEnd(link), topology.GetName());
   }
+  for (const auto& [ip, link] : owners) {
+    Require(IsIpv6(ip) == IsIpv6(ips[topology.GetReverseLink(link)]),
+            "the wiring file gives the cable of {} an IPv4 and an IPv6 address", FormatEnd(link));
+  }
   return ips;
 }
 

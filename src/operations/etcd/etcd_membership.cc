@@ -129,7 +129,7 @@ std::string MakePeerUrl(const StateDirectory& state_directory, const Deployment&
   const std::string dns_name = deployment.GetDnsName(deployment.etcd_host_indexes.at(member));
   const bool uses_name =
       !dns_name.empty() && HasAuthorityKey(state_directory.GetCredentialsDirectory());
-  return fmt::format("https://{}:{}", uses_name ? dns_name : address.ip, address.port);
+  return "https://" + (uses_name ? TcpAddress{dns_name, address.port} : address).ToString();
 }
 
 std::vector<EtcdMemberEntry> ReplaceEtcdMemberEntry(const StateDirectory& state_directory,

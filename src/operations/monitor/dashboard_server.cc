@@ -87,7 +87,8 @@ std::string LoadOrCreateToken(const StateDirectory& state_directory) {
 bool HasLoopbackHost(const httplib::Request& request, const std::string& address) {
   const std::string authority = request.get_header_value("Host");
   const std::string host = authority.substr(0, authority.find(':'));
-  return host == address || host == "127.0.0.1" || host == "localhost";
+  return host == address || host == "127.0.0.1" || host == "localhost" ||
+         authority.starts_with("[::1]:");
 }
 
 bool HasToken(const httplib::Request& request, const std::string& token) {
@@ -122,7 +123,7 @@ bool CheckToken(const StateDirectory& state_directory, const httplib::Request& r
 
 void AddAccessChecks(httplib::Server& server, const StateDirectory& state_directory,
                      const std::string& address) {
-  const bool is_loopback = ResolveHost(address).starts_with("127.");
+  const bool is_loopback = IsLoopbackIp(ResolveHost(address));
   server.set_default_headers({{"Cache-Control", "no-store"},
                               {"X-Content-Type-Options", "nosniff"},
                               {"X-Frame-Options", "DENY"}});
@@ -197,8 +198,9 @@ void ServeDashboard(
   };
   serve("/status.json", &Documents::status, "application/json; charset=utf-8");
   serve("/metrics", &Documents::metrics, "text/plain; version=0.0.4; charset=utf-8");
-  on_listening(fmt::format("{}://{}:{}", options.certificate_path.empty() ? "http" : "https",
-                           options.address, BindServer(server, options)),
+  const TcpAddress address{IsIpv6(options.address) ? ResolveHost(options.address) : options.address,
+                           static_cast<std::uint16_t>(BindServer(server, options))};
+  on_listening((options.certificate_path.empty() ? "http://" : "https://") + address.ToString(),
                token);
   Require<IoError>(server.listen_after_bind(), "cannot accept connections on {}", options.address);
 }
