@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "control/plane/suspects.h"
+
 namespace hulmesh {
 namespace {
 
@@ -11,10 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration kMinTimeout = 10ms;
 // A machine that has been this late is paused or starved, and so cannot judge its neighbors.
 constexpr Duration kMaxLateness = 250ms;
-// A report is flooded to all machines, so all of them charge it to one budget. It refills by one
-// report in this time for each machine, which bounds the floods of an overloaded cluster.
-constexpr Duration kReportIntervalPerMachine = 2ms;
-constexpr int kMaxReportBurst = 32;
+// A report is flooded to all machines, so all of them charge each new suspect to one budget. It
+// refills by one in this time for each machine, which bounds the floods of an overloaded cluster.
+constexpr Duration kSuspectIntervalPerMachine = 2ms;
+constexpr int kMinBudgetMachineCount = 32;
+constexpr int kMaxSuspectBurst = 8;
 
 }  // namespace
 
@@ -66,19 +69,18 @@ void LinkProber::RecordOutcomes() {
 }
 
 void LinkProber::ChargeReports() {
-  const std::uint64_t total_count = state_.link_states.GetUnresponsiveCount();
-  const auto count =
-      static_cast<std::int64_t>(total_count - std::exchange(charged_report_count_, total_count));
-  const Duration interval =
-      kReportIntervalPerMachine * std::max(state_.config.GetMachineCount(), kMaxReportBurst);
-  next_report_time_ =
-      std::max(next_report_time_, now_ - kMaxReportBurst * interval) + count * interval;
+  const MachineSet previous_suspects = std::exchange(suspects_, FindReportedMachines(state_));
+  const Duration interval = kSuspectIntervalPerMachine *
+                            std::max(state_.config.GetMachineCount(), kMinBudgetMachineCount);
+  next_report_time_ = std::max(next_report_time_, now_ - (kMaxSuspectBurst - 1) * interval) +
+                      (suspects_ - previous_suspects).GetCount() * interval;
+}
+
+MachineId LinkProber::GetNeighbor(Port port) const {
+  return state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine;
 }
 
 Duration LinkProber::UpdateSharedDelay() {
-  const auto get_neighbor = [&](Port port) {
-    return state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine;
-  };
   Port slowest_port = 0;
   for (Port port = 0; port < kPortCount; ++port) {
     links_[port].peak_round_trip.Record({}, now_);
@@ -87,7 +89,7 @@ Duration LinkProber::UpdateSharedDelay() {
   }
   Duration delay = lateness_.Get();
   for (Port port = 0; port < kPortCount; ++port) {
-    if (get_neighbor(port) != get_neighbor(slowest_port))
+    if (GetNeighbor(port) != GetNeighbor(slowest_port))
       delay = std::max(delay, links_[port].peak_round_trip.Get());
   }
   return delay;
@@ -120,8 +122,11 @@ Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
   }
   const Duration timeout = GetTimeout(port, shared_delay);
   const Time input_time = monitor_.GetLastReceiveTime(port);
-  if (link.probe_time != kNever)
-    return std::max(std::max(link.probe_time, input_time) + timeout, next_report_time_);
+  if (link.probe_time != kNever) {
+    const Time report_time = std::max(link.probe_time, input_time) + timeout;
+    return suspects_.Contains(GetNeighbor(port)) ? report_time
+                                                 : std::max(report_time, next_report_time_);
+  }
   // A silence of less than a step is normal, and a wait that is long anyway needs fewer probes.
   const Time start_time = std::max(input_time, idle_time_);
   const Duration wait = start_time - std::max(idle_time_, outcome_time_);

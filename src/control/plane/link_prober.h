@@ -24,7 +24,7 @@ class LinkProber {
   void Poll(bool is_waiting);
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
   [[nodiscard]] std::uint8_t GetUnresponsivePorts() const;
-  // True if the cluster's budget allows a further report of an unresponsive link or worker.
+  // True if the cluster's budget allows a report on a machine that is not yet a suspect.
   [[nodiscard]] bool CanReport() const { return now_ >= next_report_time_; }
 
  private:
@@ -35,6 +35,7 @@ class LinkProber {
     DecayingMaximum peak_round_trip;
   };
 
+  [[nodiscard]] MachineId GetNeighbor(Port port) const;
   void SendProbe(Port port);
   // Returns the longest recent delay that is not the fault of one neighbor.
   [[nodiscard]] Duration UpdateSharedDelay();
@@ -57,7 +58,7 @@ class LinkProber {
   // Between the latest outcomes. The first steps of a cluster count as long.
   std::array<Duration, 2> step_intervals_{std::chrono::hours(1), std::chrono::hours(1)};
   std::uint64_t decided_step_count_ = 0;
-  std::uint64_t charged_report_count_ = 0;
+  MachineSet suspects_;                  // That are charged to the budget.
   Time next_report_time_ = Time::min();  // That the cluster's budget allows.
 };
 

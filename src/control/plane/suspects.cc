@@ -37,6 +37,10 @@ std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
 
 }  // namespace
 
+MachineSet FindReportedMachines(const ClusterState& state) {
+  return FindUnresponsiveReceivers(state) | state.unresponsive_workers;
+}
+
 LinkSnapshot MakeLinkSnapshot(const ClusterState& state) {
   return {state.link_losses, ListBlockedLinks(state), FindSuspects(state),
           state.unresponsive_workers};
@@ -96,7 +100,7 @@ MachineSet FindDelayedMachines(const ClusterState& state) {
 }
 
 void SuspectHistory::RecordSuspects(const ClusterState& state, Time now) {
-  const MachineSet suspects = FindUnresponsiveReceivers(state) | state.unresponsive_workers;
+  const MachineSet suspects = FindReportedMachines(state);
   for (const MachineId machine : suspects.ToVector()) start_times_.try_emplace(machine, now);
   std::erase_if(start_times_, [&](const auto& entry) {
     const auto& [machine, start_time] = entry;

@@ -8,6 +8,9 @@
 
 namespace hulmesh {
 
+// Returns the far ends of the unresponsive links, and the machines of the unresponsive workers.
+[[nodiscard]] MachineSet FindReportedMachines(const ClusterState& state);
+
 [[nodiscard]] LinkSnapshot MakeLinkSnapshot(const ClusterState& state);
 
 // Call it after each change of the epoch or of the view's unresponsive links.

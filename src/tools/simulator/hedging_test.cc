@@ -64,6 +64,7 @@ class HedgingTestBase : public testing::Test {
       EXPECT_TRUE(decision->outcome.IsCommitted());
       EXPECT_EQ(decision->outcome.totals.refused_count, 0);
       longest_step_ = GetLongestStep();
+      token_count_ += decision->outcome.totals.token_count;
       commit_time_ = scheduler_.GetTime();
     };
   }
@@ -100,6 +101,7 @@ class HedgingTestBase : public testing::Test {
   std::unique_ptr<CheckedRun> run_;
   Time commit_time_{};
   Duration longest_step_{};
+  std::uint64_t token_count_ = 0;
 };
 
 class HedgingTest : public HedgingTestBase, public testing::WithParamInterface<ExpertMode> {};
@@ -215,6 +217,54 @@ TEST_F(TwoCallHedgingTest, StepsAvoidAPausedRelayAndAPausedAncestor) {
 TEST_F(TwoCallHedgingTest, StepsReachTheirHostAroundACutLink) {
   CutLink(1200ms, /*cuts_both_directions=*/true, MakeLinkId(kTarget, 4));
   EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
+class OverloadTest : public HedgingTestBase {
+ protected:
+  // Each stall stands for a machine's wait for a CPU. Returns the dispatch records of a token.
+  double RunWithStalls(Duration duration, Duration max_stall_time) {
+    const LinkByteCounts initial_counts = CountLinkBytes();
+    token_count_ = 0;
+    for (const Time end_time = scheduler_.GetTime() + duration; scheduler_.GetTime() < end_time;) {
+      const MachineId machine = scheduler_.DrawIndex(64);
+      run_->cluster.SetPaused(machine, true);
+      scheduler_.ScheduleAfter(scheduler_.DrawDuration(max_stall_time),
+                               [this, machine] { run_->cluster.SetPaused(machine, false); });
+      RunFor(scheduler_.DrawDuration(10ms));
+    }
+    return static_cast<double>(CountLinkBytes().dispatch_record_count -
+                               initial_counts.dispatch_record_count) /
+           static_cast<double>(token_count_);
+  }
+  [[nodiscard]] LinkByteCounts CountLinkBytes() const {
+    LinkByteCounts counts;
+    for (int link = 0; link < setup_.config.topology.GetLinkIdCount(); ++link)
+      counts += run_->cluster.GetLinkByteCounts(link);
+    return counts;
+  }
+};
+
+TEST_F(OverloadTest, HedgesAddFewRecordsAndCauseNoEpoch) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.max_token_count = 16;
+  setup.config.link_bytes_per_second = 1e9 / 8;
+  StartRun(std::move(setup));
+  const std::size_t epoch_count = run_->checker.history.GetEpochs().size();
+  const double healthy_count = RunWithStalls(1s, {});
+  EXPECT_LT(RunWithStalls(10s, 60ms), 1.05 * healthy_count);
+  EXPECT_EQ(run_->checker.history.GetEpochs().size(), epoch_count);
+}
+
+TEST_F(OverloadTest, LongLinksCauseNoHedgeAndNoEpoch) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin, /*has_replica=*/false);
+  setup.options.link_latency = 150ms;  // The nodes do not know it.
+  setup.options.link_jitter = 15ms;
+  setup.call_timeout = 60s;
+  StartRun(std::move(setup));
+  const std::size_t epoch_count = run_->checker.history.GetEpochs().size();
+  const double healthy_count = RunWithStalls(60s, {});
+  EXPECT_LT(RunWithStalls(60s, 60ms), 1.05 * healthy_count);
+  EXPECT_EQ(run_->checker.history.GetEpochs().size(), epoch_count);
 }
 
 // Machines 2 and 10 are ancestors of ranks, and 8 is an ancestor only of a backup holder.
