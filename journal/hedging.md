@@ -15,7 +15,7 @@ A pause or a cut link stalled a decode step of 2.5 ms for 715 ms, although each 
 | What is avoided? | Only the link | Not built. A paused host has six, and each would cost another timeout |
 | | **The link, and the machine behind it** | Chosen. After a cut, two healthy machines are avoided until the epoch |
 | How does the acknowledgement get around it? | An epoch that makes the suspect a leaf of the spanning tree | Not built. It would restart two-call steps, and write to etcd, on a suspicion of 20 ms |
-| | **Another holder; reports and outcomes stay on the tree** | Chosen, and incomplete; see below |
+| | **Another holder; reports and outcomes stay on the tree** | Chosen at first; the [commit tree](commit-tree.md) has replaced its second half |
 
 The timeout must follow the load of the host, but not the fault: the largest recent round trip would be that of the last pause. So it takes the machine's own lateness,
 the peak of the *second* slowest neighbor, and the smaller of the link's last two round trips, for a link that is simply long. A link is probed again when it recovers,
@@ -78,8 +78,7 @@ On an overloaded host, the first step had 56 reports, with timeouts from 14 ms, 
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.
-- A machine or link between a rank and the root in the spanning tree, since reports and outcomes have no second path. Early outputs continue, up to the client's window.
-- A step that is held for its prices, whose waves use that tree.
-- A backup row that was on its way through the suspect to a holder that is not behind it, and a holder's reply that returns through it.
-- Two-call steps.
+- A step that is held for its prices, whose waves use the epoch's tree.
+- A backup row whose priced path, unlike all shortest ones, crosses the suspect.
+- Failures, attachments and placement changes, which reach the root by unicast.
 - Links under the unicast policies, which only choose another replica.

@@ -49,6 +49,25 @@ A link state grows by 24 bytes after its machine's first loss.
 - **Backup paths.** A token carries the paths of its backup from the time of its routing. After an epoch they can cross a dead link, and the holder would wait for that row.
 - **Two requests for one slot.** Each attempt can leave a retained request on the same host, and both would answer a third attempt.
 
+## Two-call steps
+
+They kept the restart at first, because a delivery seemed to need a new record to stay valid ([NW74](bugs/NW74-epochs-restart-a-long-dispatch.md)). It needs none once the relays survive:
+a delivered attempt is simply one that is still in flight, and the same loss rule replaces it. Both sources now share the table of attempts, the loss rule and the hedges. A two-call hedge keeps its hosts and changes only the tree.
+
+The restart had hidden one race. A caller may return one term for all its slots of a token, so a host must not hold a slot that its source has moved elsewhere. A source therefore believed a rejection only
+once its older attempts were delivered. An attempt that is lost in one branch never is, and yet can reach the host later on another.
+
+| Option | Verdict |
+|---|---|
+| A number in each attempt | Not built: the dispatch header cannot grow |
+| Hosts take new slots only from their present epoch | Not built. It is the old rule, and would resend every token that an epoch finds on the links |
+| **A host that has rejected a slot takes no new slot of an earlier epoch** | Chosen. It is one number for each step, and rejections are rare |
+
+A source ignores a rejection in an earlier epoch's attempt, and asks the same host again. Only a token's latest attempt can finish it, since an earlier one may have used a rank that is lost.
+A token that is sent again counts as undelivered, although its hosts usually have it: one of them may have restarted.
+
+A source must now follow the loss of ranks between two rounds too. If a snapshot of the log hides a host's loss and return from it, the barrier can pass before that host has the token again. The slot is then refused, which the failure of its host permits.
+
 ## Planted bugs
 
 Failing seeds of 0-1999, with nondeterministic experts in half of them. A seed's meaning changes with the code, so these counts do too.
