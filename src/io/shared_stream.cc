@@ -10,6 +10,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/adaptive_mutex.h"
 #include "base/check.h"
 
 namespace hulmesh {
@@ -82,8 +83,8 @@ struct SharedStream::RetainedInput {
 
   const std::shared_ptr<std::uint8_t> mapping;
   Control& control;
-  std::mutex mutex;  // Guards the following, and `control.read_position`.
-  int socket;        // -1 once the stream is destroyed.
+  AdaptiveMutex mutex;  // Guards the following, and `control.read_position`.
+  int socket;           // -1 once the stream is destroyed.
   std::uint64_t consumed_position = 0;
   std::multiset<std::uint64_t> positions;  // At which the retained inputs begin.
 };
@@ -185,11 +186,21 @@ std::size_t SharedStream::Write(ByteView bytes) {
   return byte_count;
 }
 
+SharedStream::Reservation SharedStream::Reserve(std::size_t byte_count) {
+  const std::span<std::uint8_t> space = GetSpace();
+  HULMESH_CHECK(byte_count > 0 && byte_count <= space.size(), "byte_count={} space={}", byte_count,
+                space.size());
+  open_positions_.push_back(write_position_);
+  Commit(byte_count);
+  return {space.first(byte_count), open_positions_.back(), mapping_};
+}
+
 bool SharedStream::Flush(bool has_more) {
   if (has_more) output_control_->is_writer_waiting = true;
-  if (std::exchange(flushed_position_, write_position_) != write_position_) {
+  const std::uint64_t end = open_positions_.empty() ? write_position_ : open_positions_.front();
+  if (std::exchange(flushed_position_, end) != end) {
     output_control_->start_position.store(start_position_, std::memory_order_relaxed);
-    output_control_->write_position = write_position_;
+    output_control_->write_position = end;
     if (!output_control_->is_reader_busy && !output_control_->is_reader_busy.exchange(true))
       WakePeer(socket_);
   }
@@ -244,6 +255,14 @@ std::shared_ptr<const void> SharedStream::RetainInput() {
                        retained->PublishPosition();
                      }};
   return consumer_owner_;
+}
+
+bool SharedStream::CanRetainInput() const {
+  if (!consumer_position_) return false;
+  if (retained_input_ == nullptr) return true;
+  const std::lock_guard lock(retained_input_->mutex);
+  const std::multiset<std::uint64_t>& positions = retained_input_->positions;
+  return positions.empty() || seen_position_ - *positions.begin() <= ring_bytes_ / 4 * 3;
 }
 
 bool SharedStream::HasInput() const { return input_control_->write_position != seen_position_; }

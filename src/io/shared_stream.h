@@ -14,7 +14,7 @@ namespace hulmesh {
 // A byte stream in both directions between two processes, through a ring buffer each way in shared
 // memory. The socket that passed the memory carries only wake-ups and the end of the stream. No
 // position that the peer writes is trusted, but the peer can change the bytes of its own output
-// while they are read. One thread at a time may write (GetSpace, Commit, Write and Flush), and
+// while they are read. One thread at a time may write (the methods from GetSpace to Flush), and
 // another may use the rest. Measurements: journal/shared-memory.md.
 class SharedStream {
  public:
@@ -42,6 +42,17 @@ class SharedStream {
   void Commit(std::size_t byte_count) { write_position_ += byte_count; }
   // Appends as much of `bytes` as fits, and returns that count.
   [[nodiscard]] std::size_t Write(ByteView bytes);
+  // A part of the output that any thread may fill, even after the stream's end.
+  struct Reservation {
+    std::span<std::uint8_t> bytes;
+    std::uint64_t position = 0;
+    std::shared_ptr<const void> mapping;
+  };
+  // As Commit, but the peer reads neither these bytes nor later ones before their Publish.
+  [[nodiscard]] Reservation Reserve(std::size_t byte_count);
+  void Publish(const Reservation& reservation) {
+    std::erase(open_positions_, reservation.position);
+  }
   // Lets the peer read the output, and wakes it if it waits. With `has_more`, the peer wakes this
   // side when it has made space; the result is then true if it has already.
   [[nodiscard]] bool Flush(bool has_more);
@@ -53,6 +64,9 @@ class SharedStream {
   // or nullptr if they are not in the ring. The peer cannot reuse their space, or that of later
   // input, until the object is destroyed, which any thread may do.
   [[nodiscard]] std::shared_ptr<const void> RetainInput();
+  // Within a consumer: returns whether its bytes are in the ring, and the retained input leaves the
+  // peer a quarter of the ring.
+  [[nodiscard]] bool CanRetainInput() const;
   // Returns whether Receive has new bytes.
   [[nodiscard]] bool HasInput() const;
   // Has the peer wake this side for its next output, and returns true; or returns false if there is
@@ -89,6 +103,7 @@ class SharedStream {
   const std::uint8_t* input_;
 
   std::uint64_t write_position_ = 0;
+  std::vector<std::uint64_t> open_positions_;  // Of the reservations, ascending.
   std::uint64_t flushed_position_ = 0;
   std::uint64_t start_position_ = 0;
   std::uint64_t peer_read_position_ = 0;  // As last seen.

@@ -62,6 +62,35 @@ TEST_F(SharedStreamTest, PassesWholeMessagesOfAnySizeWithoutLosingWakeups) {
   }
 }
 
+TEST_F(SharedStreamTest, PassesNothingFromAReservationOnBeforeItIsPublished) {
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  const auto reader = SharedStream::Accept(sockets_[1].Get());
+  const auto pass_bytes = [&] {
+    std::ignore = writer.Flush(/*has_more=*/false);
+    Bytes received;
+    EXPECT_TRUE(reader->Receive([&](ByteView bytes) {
+      received.assign(bytes.begin(), bytes.end());
+      return bytes.size();
+    }));
+    return received;
+  };
+  for (int round = 0; round < 2; ++round) {
+    const SharedStream::Reservation first = writer.Reserve(1);
+    const SharedStream::Reservation second = writer.Reserve(1);
+    ASSERT_EQ(writer.Write(Bytes{3}), 1U);
+    const SharedStream::Reservation third = writer.Reserve(1);
+    second.bytes[0] = 2;
+    writer.Publish(second);
+    EXPECT_EQ(pass_bytes(), Bytes());
+    first.bytes[0] = 1;
+    writer.Publish(first);
+    EXPECT_EQ(pass_bytes(), Bytes({1, 2, 3}));
+    third.bytes[0] = 4;
+    writer.Publish(third);
+    EXPECT_EQ(pass_bytes(), Bytes{4});
+  }
+}
+
 TEST_F(SharedStreamTest, KeepsRetainedInputFromTheWriterAndBeyondItsOwnEnd) {
   constexpr std::size_t kPartBytes = SharedStream::kMinRingBytes / 2;
   SharedStream writer = SharedStream::Offer(sockets_[0].Get());

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "net/link/listener.h"
 #include "protocol/limits.h"
 #include "runtime/client_socket.h"
@@ -81,7 +82,7 @@ class ClientServer {
   ClientOutputLimit output_limit_;
   // Guards the clients' output, and all changes of `clients_` and of `is_closing`. Only the node's
   // thread makes those changes, so it reads without the lock.
-  mutable std::mutex output_mutex_;
+  mutable AdaptiveMutex output_mutex_;
   std::map<ConnectionId, Client> clients_;
   ConnectionId last_client_id_ = 0;
   PollingLayout polling_hint_;

@@ -16,6 +16,8 @@ class BatchWaitPolicy {
   // Waking another thread, or sleeping, is not worth less than this.
   static constexpr Duration kMinUsefulTime = std::chrono::microseconds(200);
   static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
+  // Rows and outputs of this size stay in a core's share of the cache.
+  static constexpr std::size_t kCachedBytes = 1 << 20;
 
   // Records a batch in which `expert_count` different experts had `row_count` rows in all.
   void RecordBatch(std::size_t expert_count, std::size_t row_count, Duration duration) {
@@ -51,6 +53,7 @@ class BatchWaitPolicy {
 
   // Returns how long `row_count` rows wait, if `remaining_count` more are expected in their step.
   [[nodiscard]] Duration GetWait(std::size_t row_count, std::size_t remaining_count) const {
+    if (AreCallsCheap()) return {};
     const double seconds = GetSharedSeconds(row_count, remaining_count);
     const auto wait = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
     return wait < kMinUsefulTime ? Duration() : std::min(wait, kMaxWait);
@@ -65,19 +68,23 @@ class BatchWaitPolicy {
     return awaits_source ? wait : wait / 16;
   }
 
-  // Returns whether one call for two batches, of `byte_count` in all, saves more than copying their
-  // rows together costs.
-  [[nodiscard]] bool IsMergeUseful(std::size_t first_row_count, std::size_t second_row_count,
-                                   std::size_t byte_count) const {
-    return weight_ == 0 || byte_count <= kCachedBytes ||
-           GetSharedSeconds(first_row_count, second_row_count) * kCopyBytesPerSecond >=
-               static_cast<double>(byte_count);
+  // Records a batch whose rows and outputs have `byte_count`. A preemption only lengthens a batch,
+  // so a single fast one proves that calls are cheap.
+  void RecordBytes(std::size_t byte_count, Duration duration) {
+    if (byte_count < kCachedBytes / 4) return;
+    const bool is_fast = ConvertToSeconds(duration) * kSavedBytesPerSecond <
+                         static_cast<double>(std::min(byte_count, kCachedBytes));
+    cheap_batch_count_ = is_fast ? kCheapBatchCount : std::max(cheap_batch_count_ - 1, 0);
   }
 
+  // Returns whether a whole call of kCachedBytes takes less time than its bytes would lose by
+  // leaving the cache. Larger batches can then gain nothing.
+  [[nodiscard]] bool AreCallsCheap() const { return cheap_batch_count_ > 0; }
+
  private:
-  static constexpr std::size_t kCachedBytes = 256 << 10;
-  static constexpr double kCopyBytesPerSecond = 4e9;
-  static constexpr double kDecay = 0.99;  // Per batch.
+  static constexpr double kSavedBytesPerSecond = 3e9;
+  static constexpr int kCheapBatchCount = 64;  // For which a proof lasts.
+  static constexpr double kDecay = 0.99;       // Per batch.
   static constexpr double kMinShareVariance = 0.002;
 
   // Assumes that the rows choose their experts at random.
@@ -100,6 +107,7 @@ class BatchWaitPolicy {
   double max_expert_count_ = 1;
   double expert_seconds_ = 0;
   double row_seconds_ = 0;
+  int cheap_batch_count_ = 0;
 };
 
 }  // namespace hulmesh::internal

@@ -35,11 +35,18 @@ TEST(BatchWaitPolicyTest, NeverWaitsIfOnlyRowsCostTime) {
   EXPECT_TRUE(policy.IsSlow(1));
 }
 
-TEST(BatchWaitPolicyTest, MergesLargeBatchesOnlyIfACallCostsMoreThanTheCopy) {
-  constexpr std::size_t kByteCount = 2 << 20;
-  EXPECT_TRUE(TrainPolicy(1ms, 1us).IsMergeUseful(200, 200, kByteCount));
-  EXPECT_FALSE(TrainPolicy(3us, 1us).IsMergeUseful(200, 200, kByteCount));
-  EXPECT_TRUE(TrainPolicy(3us, 1us).IsMergeUseful(2, 2, kByteCount / 100));
+TEST(BatchWaitPolicyTest, CallsAreCheapFromOneFastBatchUntilManySlowOnes) {
+  constexpr std::size_t kByteCount = BatchWaitPolicy::kCachedBytes;
+  BatchWaitPolicy policy;
+  // A fixed cost of 1 ms can hide in the first batch, and the second is too small to tell.
+  policy.RecordBytes(64 * kByteCount, 2ms);
+  policy.RecordBytes(kByteCount / 100, 1us);
+  EXPECT_FALSE(policy.AreCallsCheap());
+  policy.RecordBytes(kByteCount, 200us);
+  for (int count = 0; count < 100; ++count) {
+    EXPECT_EQ(policy.AreCallsCheap(), count < 64);
+    policy.RecordBytes(kByteCount, 5ms);
+  }
 }
 
 TEST(BatchWaitPolicyTest, TakesUnknownCallsForSlowAndLearnsThatTheyAreFast) {

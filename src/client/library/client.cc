@@ -32,8 +32,9 @@ void RequireStepNumber(std::uint64_t step) {
 }
 
 // Sends `terms`, which the connections then borrow, and starts the timeout of the combine.
-void StartCombine(ClientCore& core, const DispatchHandle& handle, ClientStep& step,
-                  std::span<const ExpertTerms> terms, std::optional<Timeout> timeout) {
+[[nodiscard]] auto StartCombine(ClientCore& core, const DispatchHandle& handle, ClientStep& step,
+                                std::span<const ExpertTerms> terms,
+                                std::optional<Timeout> timeout) {
   const Duration duration = timeout ? internal::ConvertTimeout(*timeout) : step.description.timeout;
   const auto require_open_handle = [&] {
     core.GetDriver().Inspect([&](const ClientSession&) {
@@ -47,9 +48,10 @@ void StartCombine(ClientCore& core, const DispatchHandle& handle, ClientStep& st
   std::ignore = handle.ShareReceived();
   const std::lock_guard lock(step.dispatch_mutex);
   require_open_handle();
-  internal::SendTerms(core.GetGroup(), core.GetConnections(), step, terms);
+  auto borrowed_terms = internal::SendTerms(core.GetGroup(), core.GetConnections(), step, terms);
   core.GetDriver().Update(
       [&](ClientSession& session, Time now) { session.CombineCall(step, duration, now); });
+  return borrowed_terms;
 }
 
 }  // namespace
@@ -254,9 +256,7 @@ StepResult Client::Combine(DispatchHandle& handle, std::span<const ExpertTerms> 
                            std::optional<Timeout> timeout) {
   core_->RequireOpen();
   Require(handle.core_ == core_, "the dispatch handle belongs to another client");
-  const std::shared_ptr<void> release_terms(
-      nullptr, [&](void*) { core_->GetConnections().CopyBorrowedBytes(); });
-  StartCombine(*core_, handle, *handle.step_, terms, timeout);
+  const auto borrowed_terms = StartCombine(*core_, handle, *handle.step_, terms, timeout);
   return core_->TakeResult(handle.step_, /*is_early=*/false);
 }
 
@@ -264,8 +264,7 @@ PendingStep Client::SubmitCombine(DispatchHandle& handle, std::span<const Expert
                                   std::optional<Timeout> timeout) {
   core_->RequireOpen();
   Require(handle.core_ == core_, "the dispatch handle belongs to another client");
-  StartCombine(*core_, handle, *handle.step_, terms, timeout);
-  core_->GetConnections().CopyBorrowedBytes();
+  const auto borrowed_terms = StartCombine(*core_, handle, *handle.step_, terms, timeout);
   return {core_, handle.step_};
 }
 

@@ -98,7 +98,7 @@ void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) 
   for (int count = 0; count < events.timeout_count; ++count) {
     experts_.ReportEndOfCalls(connection, events.generation);
   }
-  if (!events.expert_requests.GetRequests().empty()) {
+  if (!events.expert_requests.empty()) {
     experts_.AddRequests(connection, events.generation, std::move(events.expert_requests),
                          events.batch_end.value());
   }

@@ -74,8 +74,12 @@ class ScriptedConnection {
   void Send(const Message& message) {
     const Bytes bytes = EncodeClientMessage(message);
     if (!shared_) return socket_.Send(bytes);
-    ASSERT_EQ(shared_->Write(bytes), bytes.size());
-    ASSERT_FALSE(shared_->Flush(/*has_more=*/false));
+    for (ByteView remaining = bytes; !remaining.empty();) {
+      remaining = remaining.subspan(shared_->Write(remaining));
+      if (shared_->Flush(/*has_more=*/!remaining.empty()) || remaining.empty()) continue;
+      WaitUntilReadable(GetDescriptor());
+      ASSERT_TRUE(shared_->ReadWakeups());
+    }
   }
   [[nodiscard]] ClientId GetClient() const { return client_; }
 
@@ -493,6 +497,62 @@ TEST_P(FullRingTest, KeepsTermsAndServesOtherRankWhileNodeDoesNotRead) {
         << "request_id=" << reply.request_id;
   }
   EXPECT_EQ(request_ids.size(), kRequestCount);
+}
+
+TEST_F(ClientTest, KeepsRowsThatExceedTheRingWhileItsExpertBlocks) {
+  constexpr std::uint16_t kRequestCount = 2500;
+  hidden_size_ = 8192;
+  std::latch may_return(1);
+  const auto copy_rows = [&](const ExpertBatch& batch) {
+    may_return.wait();
+    CopyRows(batch);
+  };
+  Connect({.expert_function = copy_rows, .expert_concurrency = 1});
+  for (std::uint16_t request_id = 0; request_id < kRequestCount; ++request_id) {
+    nodes_[0]->Send(ExpertRequest{.request_id = request_id,
+                                  .slots = {{0, static_cast<ExpertId>(request_id % 2), 1}},
+                                  .row = MakeRow(kOne + request_id, hidden_size_),
+                                  .model_hash = HashModelId("")});
+    if (request_id % 100 == 99) nodes_[0]->Send(ExpertBatchEnd{});
+  }
+  may_return.count_down();
+  for (int count = 0; count < kRequestCount; ++count) {
+    const auto reply = nodes_[0]->Receive<ExpertReply>();
+    ASSERT_TRUE(std::ranges::equal(reply.terms, MakeRow(kOne + reply.request_id, hidden_size_)))
+        << "request_id=" << reply.request_id;
+  }
+}
+
+TEST_F(ClientTest, SendsTermsThatExceedTheRingAsTheyWereInSubmitCombine) {
+  constexpr std::uint16_t kRowCount = 1500;
+  hidden_size_ = 8192;
+  Connect();
+  DispatchHandle handle = client_->SubmitDispatch({});
+  for (auto& node : nodes_) node->Receive<Submit>();
+  std::vector<std::uint16_t> terms;
+  for (std::uint16_t index = 0; index < kRowCount; ++index) {
+    nodes_[0]->Send(ExpertRequest{.request_id = index,
+                                  .call = {kJob, 0},
+                                  .is_two_call = true,
+                                  .token_index = kRowCount - 1U - index,
+                                  .slots = {{0, 0, 1}},
+                                  .row = MakeRow(index, hidden_size_)});
+    terms.insert(terms.end(), hidden_size_, index);
+  }
+  for (auto& node : nodes_) node->Send(DispatchComplete{0});
+  const std::span rows = handle.GetReceived().at(0).rows;
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    const Bytes expected = MakeRow(kRowCount - 1 - row, hidden_size_);
+    ASSERT_EQ(std::memcmp(&rows[row * expected.size()], expected.data(), expected.size()), 0);
+  }
+  const PendingStep step = client_->SubmitCombine(handle, {{{0, terms}}});
+  std::ranges::fill(terms, kOne);
+  for (int count = 0; count < kRowCount; ++count) {
+    const auto reply = nodes_[0]->Receive<ExpertReply>();
+    const Bytes expected = MakeRow(kRowCount - 1 - reply.request_id, hidden_size_);
+    ASSERT_TRUE(std::ranges::equal(reply.terms, expected)) << "request_id=" << reply.request_id;
+  }
+  client_->Abort();
 }
 
 TEST_F(ClientTest, RefusesOnlyTheSlotsOfTheExpertThatThrows) {

@@ -124,10 +124,6 @@ void ConnectionPool::WakeLoops() {
   }
 }
 
-void ConnectionPool::CopyBorrowedBytes() {
-  for (const auto& connection : connections_) connection->CopyBorrowedBytes();
-}
-
 ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connection,
                                                          ReadCause cause) {
   ConnectionEvents events = connection.HandleEvents(cause, is_computing_);

@@ -43,8 +43,6 @@ class ConnectionPool {
   // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
   // many.
   void StartWriting(std::span<const std::size_t> indexes);
-  // Makes the connections copy what they have not yet written of the caller's memory.
-  void CopyBorrowedBytes();
 
   [[nodiscard]] RankConnection& operator[](std::size_t rank_index) {
     return *connections_[rank_index];

@@ -3,24 +3,41 @@
 #include <algorithm>
 
 namespace hulmesh::internal {
-namespace {
 
-std::size_t GetRowBytes(const GroupDescription& group, const ExpertRequests::Slot& slot) {
-  return group.settings.GetRowBytes(ConvertDtype(slot.dtype));
+void RequestRows::Evict(MemoryPool& pool) {
+  const std::lock_guard lock(mutex_);
+  // The slots of one request share a copy.
+  std::size_t byte_count = 0;
+  const std::uint8_t* previous_row = nullptr;
+  for (const ByteView row : rows_)
+    byte_count += std::exchange(previous_row, row.data()) == row.data() ? 0 : row.size();
+  if (byte_count == 0) return;
+  std::shared_ptr<void> storage = pool.Allocate(byte_count);
+  auto* end = static_cast<std::uint8_t*>(storage.get());
+  previous_row = nullptr;
+  for (ByteView& row : rows_) {
+    if (std::exchange(previous_row, row.data()) != row.data()) end = CopyBytes(row, end);
+    row = {end - row.size(), end};
+  }
+  owner_ = std::move(storage);
 }
 
-}  // namespace
+std::span<std::uint8_t* const> RequestRows::MoveRows(std::span<std::uint8_t* const> destinations) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < rows_.size(); ++index)
+    CopyBytes(rows_[index], destinations[index]);
+  owner_.reset();
+  return destinations.subspan(std::exchange(rows_, {}).size());
+}
 
 void ExpertRequests::Add(const ExpertRequest& request) {
   if (requests_.empty()) model_hash_ = request.model_hash;
   if (model_hash_ != request.model_hash) model_hash_.reset();
   requests_.push_back({request.request_id, static_cast<std::uint32_t>(request.slots.size())});
-  for (const SlotAssignment& slot : request.slots) {
-    slots_.push_back(
-        {request.row.data(), slot.weight, request.layer, slot.expert, slot.slot, request.dtype});
-  }
+  for (const SlotAssignment& slot : request.slots)
+    slots_.push_back({slot.weight, request.layer, slot.expert, slot.slot, request.dtype});
+  row_sets_.back()->AddRow(request.row, request.slots.size());
   byte_count_ += request.slots.size() * request.row.size();
-  borrowed_byte_count_ += request.row.size();
 }
 
 void ExpertRequests::Append(ExpertRequests other) {
@@ -31,29 +48,12 @@ void ExpertRequests::Append(ExpertRequests other) {
   if (model_hash_ != other.model_hash_) model_hash_.reset();
   requests_.insert(requests_.end(), other.requests_.begin(), other.requests_.end());
   slots_.insert(slots_.end(), other.slots_.begin(), other.slots_.end());
-  std::ranges::move(other.storage_, std::back_inserter(storage_));
+  std::ranges::move(other.row_sets_, std::back_inserter(row_sets_));
   byte_count_ += other.byte_count_;
-  owned_slot_count_ = slots_.size();
 }
 
-void ExpertRequests::CopyBorrowedRows(const GroupDescription& group) {
-  if (owned_slot_count_ == slots_.size()) return;
-  storage_.push_back(group.memory_pool->Allocate(std::exchange(borrowed_byte_count_, 0)));
-  auto* end = static_cast<std::uint8_t*>(storage_.back().get());
-  const std::uint8_t* previous_row = nullptr;
-  for (Slot& slot : std::span(slots_).subspan(std::exchange(owned_slot_count_, slots_.size()))) {
-    const std::size_t row_bytes = GetRowBytes(group, slot);
-    // The slots of one request share a copy.
-    if (std::exchange(previous_row, slot.row) != slot.row) {
-      std::memcpy(end, slot.row, row_bytes);
-      end += row_bytes;
-    }
-    slot.row = end - row_bytes;
-  }
-}
-
-void ExpertRequests::GroupRows(const GroupDescription& group) {
-  if (slot_indexes_.size() == slots_.size()) return;
+std::vector<std::uint32_t> ExpertRequests::GroupRows(const ClusterSettings& settings,
+                                                     std::uint8_t* buffer) {
   constexpr unsigned kIndexBits = 31;
   thread_local std::vector<std::uint64_t> keys;
   keys.clear();
@@ -64,20 +64,18 @@ void ExpertRequests::GroupRows(const GroupDescription& group) {
     keys.push_back((group_key << kIndexBits) | keys.size());
   }
   std::ranges::sort(keys);
-  std::shared_ptr<void> storage = group.memory_pool->Allocate(byte_count_);
-  auto* position = static_cast<std::uint8_t*>(storage.get());
-  slot_indexes_.resize(keys.size());
+  std::vector<std::uint32_t> slot_indexes(keys.size());
+  thread_local std::vector<std::uint8_t*> destinations;
+  destinations.resize(keys.size());
   for (std::size_t row = 0; row < keys.size(); ++row) {
-    slot_indexes_[row] = keys[row] & ((1U << kIndexBits) - 1);
-    Slot& slot = slots_[slot_indexes_[row]];
-    const std::size_t row_bytes = GetRowBytes(group, slot);
-    std::memcpy(position, slot.row, row_bytes);
-    slot.row = position;
-    position += row_bytes;
+    const std::uint32_t index = slot_indexes[row] = keys[row] & ((1U << kIndexBits) - 1);
+    destinations[index] = buffer;
+    buffer += settings.GetRowBytes(ConvertDtype(slots_[index].dtype));
   }
-  storage_.assign(1, storage);
-  owned_slot_count_ = slots_.size();
-  borrowed_byte_count_ = 0;
+  // In the order of their arrival, the rows are read sequentially, and each from memory only once.
+  std::span<std::uint8_t* const> remaining = destinations;
+  for (const auto& rows : std::exchange(row_sets_, {})) remaining = rows->MoveRows(remaining);
+  return slot_indexes;
 }
 
 }  // namespace hulmesh::internal

@@ -1,15 +1,36 @@
 #pragma once
 
+#include <mutex>
+
 #include "client/library/group_description.h"
 
 namespace hulmesh::internal {
+
+// The rows of some requests. They stay in the connection's shared memory until a thread is about to
+// run their experts, or the node needs the space. Thread-safe, except for AddRow.
+class RequestRows {
+ public:
+  // `owner` keeps the rows valid. Without one, Evict must precede the end of their validity.
+  explicit RequestRows(std::shared_ptr<const void> owner) : owner_(std::move(owner)) {}
+
+  void AddRow(ByteView row, std::size_t slot_count) { rows_.insert(rows_.end(), slot_count, row); }
+  // Moves the rows into memory of `pool`.
+  void Evict(MemoryPool& pool);
+  // Copies each slot's row to its destination, and frees the rows. Returns the unused destinations.
+  [[nodiscard]] std::span<std::uint8_t* const> MoveRows(
+      std::span<std::uint8_t* const> destinations);
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<const void> owner_;
+  std::vector<ByteView> rows_;  // One for each slot.
+};
 
 // The ExpertRequests of one rank that wait for a call of the expert function. Not thread-safe.
 class ExpertRequests {
  public:
   // One row for one expert.
   struct Slot {
-    const std::uint8_t* row = nullptr;
     float weight = 0;
     std::uint16_t layer = 0;
     ExpertId expert = 0;
@@ -21,34 +42,31 @@ class ExpertRequests {
     std::uint32_t slot_count = 0;
   };
 
-  // Borrows the row of `request` until CopyBorrowedRows or GroupRows.
+  ExpertRequests() = default;
+  explicit ExpertRequests(std::shared_ptr<RequestRows> rows) : row_sets_{std::move(rows)} {}
+
+  // Requires the second constructor, and that the owner of its `rows` has the row of `request`.
   void Add(const ExpertRequest& request);
-  // Requires that neither object borrows rows.
   void Append(ExpertRequests other);
-  void CopyBorrowedRows(const GroupDescription& group);
-  // Copies a row for each slot into one buffer, sorted by layer, dtype and expert. Does nothing if
-  // no request has been added since the previous call.
-  void GroupRows(const GroupDescription& group);
+  // Moves a row for each slot to `buffer`, sorted by layer, dtype and expert. Returns the index in
+  // GetSlots of each of those rows.
+  [[nodiscard]] std::vector<std::uint32_t> GroupRows(const ClusterSettings& settings,
+                                                     std::uint8_t* buffer);
 
   [[nodiscard]] std::span<const Request> GetRequests() const { return requests_; }
   // Those of all requests, in order.
   [[nodiscard]] std::span<const Slot> GetSlots() const { return slots_; }
+  // Of the rows of all slots.
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
   // Returns std::nullopt unless all requests have the same one.
   [[nodiscard]] std::optional<std::uint64_t> GetModelHash() const { return model_hash_; }
-  // After GroupRows: the index in GetSlots of each row of the buffer, and the buffer's owner.
-  [[nodiscard]] std::span<const std::uint32_t> GetSlotIndexes() const { return slot_indexes_; }
-  [[nodiscard]] const std::shared_ptr<void>& GetStorage() const { return storage_.front(); }
 
  private:
   std::vector<Request> requests_;
   std::optional<std::uint64_t> model_hash_;
   std::vector<Slot> slots_;
-  std::vector<std::uint32_t> slot_indexes_;
-  std::vector<std::shared_ptr<void>> storage_;
-  std::size_t byte_count_ = 0;  // Of the rows of all slots.
-  std::size_t owned_slot_count_ = 0;
-  std::size_t borrowed_byte_count_ = 0;  // Of the rows of the requests after those slots.
+  std::vector<std::shared_ptr<RequestRows>> row_sets_;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace hulmesh::internal

@@ -14,6 +14,22 @@ constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 
+// Memory that a thread reuses, so that it stays in its core's cache.
+struct Buffer {
+  // Takes other memory if a caller or a queued reply still shares this one.
+  [[nodiscard]] void* Reserve(std::size_t byte_count, MemoryPool& pool) {
+    if (byte_count > capacity_bytes || memory.use_count() != 1) {
+      memory = pool.Allocate(byte_count);
+      capacity_bytes = byte_count;
+    }
+    // Unlike use_count, the release of a copy synchronizes with the former owners.
+    return std::shared_ptr(memory).get();
+  }
+
+  std::shared_ptr<void> memory;
+  std::size_t capacity_bytes = 0;
+};
+
 }  // namespace
 
 struct ExpertService::Workspace {
@@ -28,8 +44,10 @@ struct ExpertService::Workspace {
   std::size_t expert_count = 0;  // Of all layers of `requests`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
-  std::shared_ptr<void> outputs;  // BF16 rows, in the order of GetSlotIndexes.
-  std::size_t output_capacity_bytes = 0;
+  std::vector<std::uint32_t> slot_indexes;  // Of each row.
+  Buffer rows;
+  Buffer outputs;  // BF16.
+  bool is_cheap = false;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot index; null if the expert failed.
 };
 
@@ -49,15 +67,18 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
-                                ExpertRequests requests, const ExpertBatchEnd& batch_end) {
+                                std::vector<ExpertRequests> request_sets,
+                                const ExpertBatchEnd& batch_end) {
   std::unique_lock<std::mutex> lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
   rank.batch_end = batch_end;
-  rank.queued_slot_count += requests.GetSlots().size();
   if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
-  rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
-  if (rank.requests.size() == 1) waiting_ranks_.push_back(rank_index);
+  if (rank.requests.empty()) waiting_ranks_.push_back(rank_index);
+  for (ExpertRequests& requests : request_sets) {
+    rank.queued_slot_count += requests.GetSlots().size();
+    rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
+  }
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
   lock.unlock();
   if (ends_wait) has_requests_.notify_all();
@@ -160,7 +181,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     const std::size_t rank_index = waiting_ranks_.front();
     waiting_ranks_.pop_front();
     Rank& rank = ranks_[rank_index];
-    const bool has_waited = WaitForMoreRequests(rank, lock);
+    WaitForMoreRequests(rank, lock);
     if (is_stopped_) return;
     std::deque<QueuedRequests>& queue = rank.requests;
     DropCancelledRequests(rank);
@@ -173,15 +194,15 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     workspace.connection = &connections_[rank_index];
     workspace.generation = queue.front().connection_generation;
     std::vector<Lease> leases;
+    workspace.is_cheap = policy_.AreCallsCheap();
+    const ExpertRequests& taken = workspace.requests;
+    const auto get_byte_count = [&] {
+      return taken.GetByteCount() + taken.GetSlots().size() * 2 * group_.settings.hidden_size;
+    };
     const auto takes_requests = [&](const QueuedRequests& next) {
-      const ExpertRequests& taken = workspace.requests;
-      // The rows that have been taken are copied once, however many batches follow.
-      const std::size_t copied_bytes =
-          next.requests.GetByteCount() + (leases.size() == 1 ? taken.GetByteCount() : 0);
       return next.connection_generation == workspace.generation &&
-             taken.GetByteCount() < kMaxBatchBytes &&
-             (has_waited || policy_.IsMergeUseful(taken.GetSlots().size(),
-                                                  next.requests.GetSlots().size(), copied_bytes));
+             (workspace.is_cheap ? get_byte_count() < BatchWaitPolicy::kCachedBytes
+                                 : taken.GetByteCount() < kMaxBatchBytes);
     };
     do {
       workspace.requests.Append(std::move(queue.front().requests));
@@ -199,8 +220,10 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     leases.clear();
 
     lock.lock();
-    if (workspace.expert_count > 0)
+    if (workspace.expert_count > 0) {
       policy_.RecordBatch(workspace.expert_count, slot_count, duration);
+      policy_.RecordBytes(get_byte_count(), duration);
+    }
     mean_batch_time_ +=
         (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;
     connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);
@@ -208,6 +231,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
     SendTerms(workspace, /*owns_outputs=*/true);
     workspace.requests = {};
+    if (!workspace.is_cheap) workspace.rows = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
     std::erase(running_batch_numbers_, batch_number);
@@ -215,14 +239,14 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   }
 }
 
-bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
+void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
   const auto get_wait = [&] {
     return policy_.GetWait(rank.queued_slot_count, rank.batch_end.remaining_slot_count);
   };
   // Another rank can use the call meanwhile.
   const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
   Duration wait = get_wait();
-  if (wait == Duration()) return false;
+  if (wait == Duration()) return;
   rank.is_awaited = true;
   ++awaited_rank_count_;
   if (CanStartCall()) connections_.RequestTaskCall();
@@ -237,7 +261,6 @@ bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   }
   rank.is_awaited = false;
   --awaited_rank_count_;
-  return true;
 }
 
 Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
@@ -245,42 +268,47 @@ Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   // Nobody waits for the replies on an earlier connection.
   workspace.has_replied = workspace.generation != workspace.connection->GetGeneration();
   if (workspace.has_replied) return {};
-  workspace.requests.GroupRows(group_);
+  const ClusterSettings& settings = group_.settings;
   const auto slots = workspace.requests.GetSlots();
-  const auto indexes = workspace.requests.GetSlotIndexes();
-  const std::size_t output_bytes = slots.size() * 2 * group_.settings.hidden_size;
-  if (output_bytes > workspace.output_capacity_bytes) {
-    workspace.outputs = group_.memory_pool->Allocate(output_bytes);
-    workspace.output_capacity_bytes = output_bytes;
-  }
+  void* const buffer =
+      workspace.rows.Reserve(workspace.requests.GetByteCount(), *group_.memory_pool);
+  workspace.slot_indexes =
+      workspace.requests.GroupRows(settings, static_cast<std::uint8_t*>(buffer));
+  const std::span indexes = workspace.slot_indexes;
+  std::ignore =
+      workspace.outputs.Reserve(slots.size() * 2 * settings.hidden_size, *group_.memory_pool);
   workspace.slot_outputs.assign(slots.size(), nullptr);
   workspace.start_time = Clock::now();
   const ModelGate::ExpertScope scope(calls_.GetModelGate(), workspace.requests.GetModelHash());
   workspace.is_model_changing = scope.GetAdmission() == ModelGate::Admission::kOtherModel;
   if (scope.GetAdmission() != ModelGate::Admission::kAdmitted) return {};
+  const auto* row = static_cast<const std::byte*>(buffer);
   for (std::size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
     const ExpertRequests::Slot& first = slots[indexes[begin]];
     while (end < indexes.size() && slots[indexes[end]].layer == first.layer &&
            slots[indexes[end]].dtype == first.dtype) {
       ++end;
     }
-    RunLayer(rank, begin, end, workspace);
+    const std::span rows(row, (end - begin) * settings.GetRowBytes(ConvertDtype(first.dtype)));
+    RunLayer(rank, begin, end, rows, workspace);
+    row += rows.size();
   }
   return Clock::now() - workspace.start_time;
 }
 
-void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace) {
+void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end,
+                             std::span<const std::byte> rows, Workspace& workspace) {
   const auto slots = workspace.requests.GetSlots();
-  const auto indexes = workspace.requests.GetSlotIndexes().subspan(begin, end - begin);
+  const auto indexes = std::span(workspace.slot_indexes).subspan(begin, end - begin);
   const ExpertRequests::Slot& first = slots[indexes.front()];
   const int layer = first.layer;
   const Dtype dtype = ConvertDtype(first.dtype);
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t row_bytes = group_.settings.GetRowBytes(dtype);
-  const std::shared_ptr<void>& storage = workspace.requests.GetStorage();
-  const auto rows = std::as_bytes(std::span(first.row, indexes.size() * row_bytes));
-  const std::span output(static_cast<std::uint16_t*>(workspace.outputs.get()) + begin * hidden_size,
-                         indexes.size() * hidden_size);
+  const std::shared_ptr<void>& storage = workspace.rows.memory;
+  const std::span output(
+      static_cast<std::uint16_t*>(workspace.outputs.memory.get()) + begin * hidden_size,
+      indexes.size() * hidden_size);
   workspace.experts.clear();
   workspace.row_counts.clear();
   for (const std::uint32_t index : indexes) {
@@ -349,19 +377,30 @@ void ExpertService::SendTerms(Workspace& workspace, bool owns_outputs) const {
   const Duration row_time = (Clock::now() - workspace.start_time) /
                             std::max<std::ptrdiff_t>(1, std::ssize(workspace.slot_outputs));
   const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
-  ReplyBatch replies(
-      workspace.requests, workspace.slot_outputs,
-      {.row_nanoseconds = row_nanoseconds, .is_model_changing = workspace.is_model_changing},
-      group_.settings.hidden_size);
-  while (!replies.IsEmpty() &&
-         workspace.connection->WriteReplyBatch(workspace.generation, replies)) {
+  auto replies =
+      std::make_shared<ReplyBatch>(ExpertReply{.row_nanoseconds = row_nanoseconds,
+                                               .is_model_changing = workspace.is_model_changing,
+                                               .are_calls_cheap = workspace.is_cheap},
+                                   group_.settings.hidden_size);
+  const auto slots = workspace.requests.GetSlots();
+  std::size_t end = 0;
+  for (const auto [request_id, slot_count] : workspace.requests.GetRequests()) {
+    const std::size_t begin = std::exchange(end, end + slot_count);
+    SlotMask failed_slots = 0;
+    for (std::size_t index = begin; index < end; ++index)
+      failed_slots |= workspace.slot_outputs[index] == nullptr ? 1U << slots[index].slot : 0;
+    replies->AddReply(request_id, failed_slots);
+    for (std::size_t index = begin; index < end && failed_slots == 0; ++index)
+      replies->AddTerm(workspace.slot_outputs[index], slots[index].weight);
   }
-  if (replies.IsEmpty()) return;
   // Waiting for space would let a paused node block the experts of other ranks.
-  if (owns_outputs) workspace.output_capacity_bytes = 0;
-  replies.CopyBorrowedData(owns_outputs ? std::move(workspace.outputs) : nullptr,
-                           *group_.memory_pool);
-  workspace.connection->QueueReplyBatch(workspace.generation, std::move(replies));
+  std::optional<BorrowedTerms> borrowed_terms;
+  if (owns_outputs) {
+    replies->ShareRows(workspace.outputs.memory);
+  } else {
+    borrowed_terms.emplace(replies, *group_.memory_pool);
+  }
+  workspace.connection->SendReplies(workspace.generation, std::move(replies));
 }
 
 }  // namespace hulmesh::internal

@@ -8,7 +8,7 @@
 #include <stop_token>
 #include <vector>
 
-#include "client/library/adaptive_mutex.h"
+#include "base/adaptive_mutex.h"
 #include "client/library/batch_wait_policy.h"
 #include "client/library/connection_pool.h"
 #include "client/library/worker_calls.h"
@@ -25,7 +25,7 @@ class ExpertService {
                 ConnectionPool& connections, WorkerCalls& calls);
 
   void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
-                   ExpertRequests requests, const ExpertBatchEnd& batch_end);
+                   std::vector<ExpertRequests> request_sets, const ExpertBatchEnd& batch_end);
   // Skips the batches that consist only of cancelled requests, even between two of their experts.
   void CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
                       const RangeSet& request_ids);
@@ -64,8 +64,7 @@ class ExpertService {
 
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
-  // Returns whether more were worth waiting for.
-  bool WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
+  void WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
   [[nodiscard]] bool CanStartCall() const {
     return !waiting_ranks_.empty() && free_call_count_ > 0;
   }
@@ -83,8 +82,9 @@ class ExpertService {
   // Answers the requests of `workspace` that have no reply yet. Without `owns_outputs`, their
   // output rows are valid only during this call.
   void SendTerms(Workspace& workspace, bool owns_outputs) const;
-  // Runs the rows [begin, end) of `workspace`, which have one layer and dtype.
-  void RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace);
+  // Runs the rows [begin, end) of `workspace`, which have one layer and dtype, and are `rows`.
+  void RunLayer(int rank, std::size_t begin, std::size_t end, std::span<const std::byte> rows,
+                Workspace& workspace);
 
   const GroupDescription& group_;
   const ExpertFunction expert_function_;

@@ -41,26 +41,12 @@ std::uint8_t* MessageStream::AppendSpace(std::size_t byte_count) {
   return &segment.owned[segment.owned.size() - byte_count];
 }
 
-bool MessageStream::CopyBorrowedBytes(std::size_t max_byte_count) {
-  for (std::size_t byte_count = 0; owned_segment_count_ < output_.size(); ++owned_segment_count_) {
-    if (byte_count >= max_byte_count) return false;
-    Segment& segment = output_[owned_segment_count_];
-    if (segment.owned.empty()) byte_count += segment.unwritten.size();
-    segment.CopyIfBorrowed();
+void MessageStream::CopyBorrowedBytes() {
+  for (Segment& segment : output_) {
+    if (!segment.owned.empty()) continue;
+    segment.owned.assign(segment.unwritten.begin(), segment.unwritten.end());
+    segment.unwritten = segment.owned;
   }
-  return true;
-}
-
-void MessageStream::CopyMarkedBytes() {
-  for (; owned_segment_count_ < marked_segment_count_; ++owned_segment_count_) {
-    output_[owned_segment_count_].CopyIfBorrowed();
-  }
-}
-
-void MessageStream::Segment::CopyIfBorrowed() {
-  if (!owned.empty()) return;
-  owned.assign(unwritten.begin(), unwritten.end());
-  unwritten = owned;
 }
 
 void MessageStream::Flush() {
@@ -69,8 +55,6 @@ void MessageStream::Flush() {
       ByteView& bytes = output_.front().unwritten;
       bytes = bytes.subspan(shared_.Write(bytes));
       if (!bytes.empty()) break;
-      if (owned_segment_count_ > 0) --owned_segment_count_;
-      if (marked_segment_count_ > 0) --marked_segment_count_;
     }
   } while (shared_.Flush(/*has_more=*/HasOutput()));
 }

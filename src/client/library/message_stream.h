@@ -30,28 +30,24 @@ class MessageStream {
   void SetComputing(bool is_computing) { shared_.SetComputing(is_computing); }
   [[nodiscard]] PollingLayout GetPollingHint() const { return shared_.GetPollingHint(); }
 
+  // These two are as in SharedStream, within Receive.
+  [[nodiscard]] std::shared_ptr<const void> RetainInput() { return shared_.RetainInput(); }
+  [[nodiscard]] bool CanRetainInput() const { return shared_.CanRetainInput(); }
+
   // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.
   void Append(ByteView bytes);
   // The same without that copy: `bytes` must stay valid until they are written or copied.
   void AppendBorrowed(ByteView bytes);
-  // Copies the oldest borrowed bytes, until it has `max_byte_count`. Returns whether none is left.
-  bool CopyBorrowedBytes(std::size_t max_byte_count);
-  // CopyMarkedBytes copies those of the present output, and none that are appended later.
-  void MarkOutput() { marked_segment_count_ = output_.size(); }
-  void CopyMarkedBytes();
+  void CopyBorrowedBytes();
   // Appends `byte_count` bytes, which the caller fills in before its next call.
   [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
-  // Appends `message`, whose last field is an empty ByteView, as if that field had `payload_bytes`.
-  // The caller appends those bytes next.
-  template <typename Message>
-  void AppendHeader(const Message& message, std::size_t payload_bytes) {
-    header_.clear();
-    AppendClientMessage(message, header_);
-    const std::size_t size_offset = header_.size() - sizeof(std::uint32_t);
-    StoreUnaligned(header_.data(), static_cast<std::uint32_t>(size_offset + payload_bytes));
-    StoreUnaligned(&header_[size_offset], static_cast<std::uint32_t>(payload_bytes));
-    Append(header_);
+  // Returns how many bytes would go straight into the shared memory.
+  [[nodiscard]] std::size_t GetSpaceBytes() { return HasOutput() ? 0 : shared_.GetSpace().size(); }
+  // These two are as in SharedStream, for at most GetSpaceBytes.
+  [[nodiscard]] SharedStream::Reservation Reserve(std::size_t byte_count) {
+    return shared_.Reserve(byte_count);
   }
+  void Publish(const SharedStream::Reservation& reservation) { shared_.Publish(reservation); }
   // Lets the node read the output. If some is left, the socket becomes readable when there is
   // space.
   void Flush();
@@ -66,8 +62,6 @@ class MessageStream {
   [[nodiscard]] bool ReadSocket(bool may_have_hung_up, const SharedStream::Consumer& consume);
 
   struct Segment {
-    void CopyIfBorrowed();
-
     Bytes owned;
     ByteView unwritten;  // Points into `owned`, unless that is empty.
   };
@@ -76,11 +70,7 @@ class MessageStream {
   ForkGuard fork_guard_{socket_.Get()};
   std::uint64_t receive_count_ = 0;
   SharedStream shared_;
-  Bytes header_;
   std::deque<Segment> output_;  // What waits for space.
-  // Both at the front of `output_`.
-  std::size_t owned_segment_count_ = 0;
-  std::size_t marked_segment_count_ = 0;
 };
 
 }  // namespace hulmesh::internal

@@ -6,7 +6,7 @@
 namespace hulmesh::internal {
 namespace {
 
-TEST(MessageStreamTest, CopiesBorrowedBytesInBoundedParts) {
+TEST(MessageStreamTest, CopiesBorrowedBytesThatDoNotFit) {
   std::array<int, 2> sockets{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
   const FileDescriptor node_socket(sockets[1]);
@@ -15,18 +15,11 @@ TEST(MessageStreamTest, CopiesBorrowedBytesInBoundedParts) {
   Bytes expected(SharedStream::kMinRingBytes, 0);
   stream.Append(expected);
   Bytes borrowed(400, 1);
-  for (std::size_t offset = 0; offset < borrowed.size(); offset += 100) {
-    stream.AppendBorrowed(ByteView(borrowed).subspan(offset, 100));
-    if (offset == 0) stream.MarkOutput();
-  }
-  // Each part shows the value that it had when it was copied.
-  stream.CopyMarkedBytes();
+  stream.AppendBorrowed(borrowed);
   std::ranges::fill(borrowed, 2);
-  EXPECT_FALSE(stream.CopyBorrowedBytes(200));
+  stream.CopyBorrowedBytes();
   std::ranges::fill(borrowed, 3);
-  EXPECT_TRUE(stream.CopyBorrowedBytes(200));
-  std::ranges::fill(borrowed, 4);
-  for (const std::uint8_t value : {1, 2, 2, 3}) expected.insert(expected.end(), 100, value);
+  expected.insert(expected.end(), 400, 2);
   Bytes received;
   while (received.size() < expected.size()) {
     stream.Flush();

@@ -6,15 +6,17 @@
 #include <bit>
 
 #include "io/unix_socket.h"
+#include "protocol/message_head.h"
 
 namespace hulmesh::internal {
 namespace {
 
 // The node copies one message while the client writes the next.
 constexpr std::size_t kRowsMessageBytes = 128 << 10;
-// Heartbeats need the lock. A mutex is not fair, so a waiting thread needs time to take it.
-constexpr std::size_t kMaxLockedCopyBytes = 8 << 20;
-constexpr std::chrono::microseconds kLockHandoverTime{100};
+// The same for replies, each of which costs the node a round of its event loop.
+constexpr std::size_t kReplyPartBytes = 1 << 20;
+// A batch for the experts consists of sets of requests with about this many bytes of rows.
+constexpr std::size_t kRequestSetBytes = 64 << 10;
 
 // Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
 std::size_t SelectRingBytes(const ClusterSettings& settings) {
@@ -71,7 +73,9 @@ void RankConnection::CloseSocket() {
   uploads_.clear();
   downloads_.clear();
   dispatches_.clear();
-  expert_requests_ = {};
+  expert_requests_.clear();
+  has_open_requests_ = false;
+  shared_rows_.clear();
 }
 
 bool RankConnection::CheckInput(bool needs_wakeups) {
@@ -94,7 +98,7 @@ ConnectionEvents RankConnection::HandleEvents(ReadCause cause, bool is_computing
           [&](const ClientMessageView& message, ByteView encoded) {
             HandleMessage(message, encoded, events, row_counts);
           },
-          [&] { CopyRequests(events); });
+          [&] { FinishRequests(events); });
       Write();
     } catch (const std::exception& error) {
       events.close_error = dynamic_cast<const IoError*>(&error) == nullptr ? error.what() : "";
@@ -164,9 +168,7 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
   if (!request.is_two_call) {
     Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                          "unexpected request for experts");
-    if (group_.data_thread_count > 1)
-      step_size_.AddRequest(request.source, request.call, request.slots.size());
-    return expert_requests_.Add(request);
+    return AddWorkerRequest(request);
   }
   const auto found = dispatches_.find(request.call.index);
   if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
@@ -192,10 +194,30 @@ bool RankConnection::HasLeasedExpert(const PlacementMap& experts) {
   });
 }
 
-void RankConnection::CopyRequests(ConnectionEvents& events) {
-  if (!events.batch_end) return expert_requests_.CopyBorrowedRows(group_);
-  expert_requests_.GroupRows(group_);
-  events.expert_requests.Append(std::exchange(expert_requests_, {}));
+void RankConnection::AddWorkerRequest(const ExpertRequest& request) {
+  if (group_.data_thread_count > 1)
+    step_size_.AddRequest(request.source, request.call, request.slots.size());
+  if (!std::exchange(has_open_requests_, true) ||
+      expert_requests_.back().GetByteCount() >= kRequestSetBytes) {
+    const auto rows = std::make_shared<RequestRows>(stream_->RetainInput());
+    shared_rows_.push_back(rows);
+    expert_requests_.emplace_back(rows);
+  }
+  expert_requests_.back().Add(request);
+}
+
+// Rows that wait for slow experts must not stop the node's other messages.
+void RankConnection::FinishRequests(ConnectionEvents& events) {
+  has_open_requests_ = false;
+  for (; !shared_rows_.empty(); shared_rows_.pop_front()) {
+    const std::shared_ptr<RequestRows> rows = shared_rows_.front().lock();
+    if (rows == nullptr) continue;
+    if (stream_->CanRetainInput()) break;
+    rows->Evict(*group_.memory_pool);
+  }
+  if (!events.batch_end) return;
+  std::ranges::move(expert_requests_, std::back_inserter(events.expert_requests));
+  expert_requests_.clear();
 }
 
 void RankConnection::RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch) {
@@ -254,15 +276,17 @@ void RankConnection::Write() {
   // paused node ties up.
   if (uploads_.empty() || stream_->HasOutput()) stream_->Flush();
   while (!reply_batches_.empty() && !stream_->HasOutput()) {
-    reply_batches_.front().AppendReplies(*stream_);
-    if (reply_batches_.front().IsEmpty()) reply_batches_.pop_front();
+    ReplyBatch& replies = *reply_batches_.front();
+    const std::size_t size =
+        replies.GetPartBytes(std::min(stream_->GetSpaceBytes(), kReplyPartBytes));
+    replies.WritePart({stream_->AppendSpace(size), size});
+    if (replies.IsEmpty()) reply_batches_.pop_front();
     stream_->Flush();
   }
   while (!uploads_.empty() && !stream_->HasOutput()) {
     QueueRows(uploads_.front());
-    stream_->MarkOutput();
     const RankStep& rank = uploads_.front().step->rank_steps[index_];
-    if (!rank.row_copy.empty()) stream_->CopyMarkedBytes();  // The step may be gone before them.
+    if (!rank.row_copy.empty()) stream_->CopyBorrowedBytes();  // The step may be gone before them.
     if (rank.rows.empty() && rank.padding_row_count == 0) uploads_.pop_front();
     stream_->Flush();
   }
@@ -278,7 +302,7 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
   const std::size_t value_bytes = rank.scales.empty() ? row_bytes : group_.settings.hidden_size;
   const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
                                            rank.rows.size() / value_bytes + rank.padding_row_count);
-  stream_->AppendHeader(TokenRows{.index = upload.index}, token_count * row_bytes);
+  stream_->Append(EncodeMessageHead(TokenRows{.index = upload.index}, token_count * row_bytes));
   if (rank.padding_row_count > 0) {
     rank.padding_row_count -= token_count;
     std::fill_n(stream_->AppendSpace(token_count * row_bytes), token_count * row_bytes, 0);
@@ -299,7 +323,7 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
 }
 
 void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
-  stream_.value().CopyMarkedBytes();
+  stream_.value().CopyBorrowedBytes();
   RankStep& rank = step.rank_steps[index_];
   rank.padding_row_count +=
       rank.rows.size() / (rank.scales.empty() ? GetRowBytes(step) : group_.settings.hidden_size);
@@ -307,7 +331,7 @@ void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
 }
 
 void RankConnection::CopyUnsentRows(RankStep& rank) {
-  if (stream_) stream_->CopyMarkedBytes();
+  if (stream_) stream_->CopyBorrowedBytes();
   if (rank.rows.empty() || !rank.row_copy.empty()) return;
   rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
   rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
@@ -320,7 +344,7 @@ void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
     CopyUnsentRows(step.rank_steps[index_]);
     return step.rank_steps[index_].results.ReleaseOutput();
   }
-  if (stream_) stream_->CopyMarkedBytes();
+  if (stream_) stream_->CopyBorrowedBytes();
   const auto is_step = [&](const AttachedStep& attached) { return attached.step.get() == &step; };
   std::erase_if(uploads_, is_step);
   std::erase_if(downloads_, is_step);
@@ -344,41 +368,32 @@ void RankConnection::RefuseDispatch(CallIndex index) {
 }
 
 void RankConnection::SendReplies(std::uint64_t generation, ByteView messages) {
-  WriteReplies(generation, [&](MessageStream& stream) { stream.Append(messages); });
+  const std::lock_guard lock(mutex_);
+  if (!stream_ || generation != generation_) return;
+  has_recent_output_ = true;
+  stream_->Append(messages);
+  Write();
 }
 
-bool RankConnection::WriteReplyBatch(std::uint64_t generation, ReplyBatch& replies) {
-  bool has_space = false;
-  WriteReplies(generation, [&](MessageStream& stream) {
-    if (stream.HasOutput()) Write();
-    has_space = !stream.HasOutput();
-    replies.AppendReplies(stream);
-  });
-  return has_space;
-}
-
-void RankConnection::QueueReplyBatch(std::uint64_t generation, ReplyBatch replies) {
-  WriteReplies(generation,
-               [&](MessageStream& /*stream*/) { reply_batches_.push_back(std::move(replies)); });
-}
-
-void RankConnection::SendBorrowedReplies(std::uint64_t generation,
-                                         std::span<const ExpertReply> replies) {
-  if (replies.empty()) return;
-  WriteReplies(generation, [&](MessageStream& stream) {
-    for (const ExpertReply& reply : replies) {
-      stream.AppendHeader(ExpertReply{reply.request_id, reply.failed_slots}, reply.terms.size());
-      stream.AppendBorrowed(reply.terms);
-    }
-  });
-}
-
-void RankConnection::CopyBorrowedBytes() {
+void RankConnection::SendReplies(std::uint64_t generation, std::shared_ptr<ReplyBatch> replies) {
   std::unique_lock lock(mutex_);
-  while (stream_ && !stream_->CopyBorrowedBytes(kMaxLockedCopyBytes)) {
+  const auto is_connected = [&] { return stream_ && generation == generation_; };
+  while (!replies->IsEmpty() && is_connected()) {
+    has_recent_output_ = true;
+    const std::size_t space = stream_->GetSpaceBytes();
+    const std::size_t size = replies->GetPartBytes(std::min(space, kReplyPartBytes));
+    if (size > space) {
+      reply_batches_.push_back(std::move(replies));
+      return Write();
+    }
+    // Other threads read and write meanwhile.
+    const SharedStream::Reservation reservation = stream_->Reserve(size);
     lock.unlock();
-    std::this_thread::sleep_for(kLockHandoverTime);
+    replies->WritePart(reservation.bytes);
     lock.lock();
+    if (!is_connected()) return;
+    stream_->Publish(reservation);
+    Write();
   }
 }
 

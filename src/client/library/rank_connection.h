@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/adaptive_mutex.h"
 #include "client/library/client_step.h"
 #include "client/library/expert_requests.h"
 #include "client/library/message_stream.h"
@@ -20,7 +21,7 @@ struct ConnectionEvents {
   TimePoint time;
   std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
   Bytes messages;                            // For the session.
-  ExpertRequests expert_requests;
+  std::vector<ExpertRequests> expert_requests;
   RangeSet cancelled_request_ids;
   int timeout_count = 0;                    // The cancellations that need a reply.
   std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
@@ -70,14 +71,8 @@ class RankConnection {
 
   // Writes `messages`, unless the connection has been replaced since `generation`.
   void SendReplies(std::uint64_t generation, ByteView messages);
-  // Writes some of `replies`. Returns false if the shared memory is full or the connection has been
-  // replaced.
-  [[nodiscard]] bool WriteReplyBatch(std::uint64_t generation, ReplyBatch& replies);
-  // Writes all of `replies` as space becomes free. Requires that they borrow nothing.
-  void QueueReplyBatch(std::uint64_t generation, ReplyBatch replies);
-  // As SendReplies, without a copy: the terms must stay valid until CopyBorrowedBytes.
-  void SendBorrowedReplies(std::uint64_t generation, std::span<const ExpertReply> replies);
-  void CopyBorrowedBytes();
+  // Writes `replies`, now and as space becomes free, with the same exception.
+  void SendReplies(std::uint64_t generation, std::shared_ptr<ReplyBatch> replies);
 
  private:
   struct AttachedStep {
@@ -95,23 +90,14 @@ class RankConnection {
     std::size_t count = 0;
   };
 
-  // Lets `append` append to the MessageStream, and writes, unless the connection has been replaced
-  // since `generation`.
-  template <typename Append>
-  void WriteReplies(std::uint64_t generation, const Append& append) {
-    const std::lock_guard lock(mutex_);
-    if (!stream_ || generation != generation_) return;
-    has_recent_output_ = true;
-    append(*stream_);
-    Write();
-  }
   void HandleMessage(const ClientMessageView& message, ByteView encoded, ConnectionEvents& events,
                      std::vector<RowCount>& row_counts);
   void HandleResultRow(const ResultRow& row, ConnectionEvents& events,
                        std::vector<RowCount>& row_counts);
   void HandleExpertRequest(ByteView body, ByteView encoded);
-  // Copies the rows of the requests out of the shared memory.
-  void CopyRequests(ConnectionEvents& events);
+  void AddWorkerRequest(const ExpertRequest& request);
+  // Precedes the end of a read's views.
+  void FinishRequests(ConnectionEvents& events);
   void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
   void CopyUnsentRows(RankStep& rank);
   // For a rank that has all of its results, so that the node does not read its other rows.
@@ -125,17 +111,19 @@ class RankConnection {
   const std::size_t index_;
   const int epoll_descriptor_;
 
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::optional<MessageStream> stream_;
   std::atomic<std::uint64_t> generation_ = 0;
   bool has_recent_output_ = false;
-  std::deque<ReplyBatch> reply_batches_;  // Empty unless `stream_` has output.
-  std::deque<AttachedStep> uploads_;      // Those with unsent rows.
-  std::deque<AttachedStep> downloads_;    // Those with missing result rows.
+  std::deque<std::shared_ptr<ReplyBatch>> reply_batches_;  // Empty unless `stream_` has output.
+  std::deque<AttachedStep> uploads_;                       // Those with unsent rows.
+  std::deque<AttachedStep> downloads_;                     // Those with missing result rows.
   std::map<CallIndex, Dispatch> dispatches_;
   std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
-  ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
-  StepSizeEstimator step_size_;     // Has no requests if the node has one shard.
+  std::vector<ExpertRequests> expert_requests_;         // Those that wait for their ExpertBatchEnd.
+  bool has_open_requests_ = false;                      // The last of them are of the current read.
+  std::deque<std::weak_ptr<RequestRows>> shared_rows_;  // Those that may be in the shared memory.
+  StepSizeEstimator step_size_;  // Has no requests if the node has one shard.
 };
 
 [[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);

@@ -1,54 +1,53 @@
 #include "client/library/reply_batch.h"
 
 #include "numeric/partial_sum.h"
+#include "protocol/message_head.h"
 
 namespace hulmesh::internal {
-namespace {
 
-constexpr std::size_t kFlushBytes = 512 << 10;
+std::size_t ReplyBatch::GetPartBytes(std::size_t max_byte_count) const {
+  static const std::size_t kHeadBytes = EncodeMessageHead(ExpertReply{}, 0).size();
+  std::size_t byte_count = 0;
+  for (const Reply& reply : std::span(replies_).subspan(next_reply_)) {
+    const std::size_t end = byte_count + kHeadBytes + reply.term_count * GetTermBytes();
+    if (byte_count > 0 && end > max_byte_count) break;
+    byte_count = end;
+  }
+  return byte_count;
+}
 
-}  // namespace
-
-void ReplyBatch::AppendReplies(MessageStream& stream) {
+void ReplyBatch::WritePart(std::span<std::uint8_t> output) {
+  const std::lock_guard lock(mutex_);
   const std::size_t term_bytes = GetTermBytes();
-  for (std::size_t byte_count = 0; !IsEmpty() && !stream.HasOutput() && byte_count < kFlushBytes;
-       requests_ = requests_.subspan(1)) {
-    const auto [request_id, slot_count] = requests_.front();
-    ExpertReply reply = header_;
-    reply.request_id = request_id;
-    for (std::size_t slot = 0; slot < slot_count; ++slot) {
-      if (outputs_[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots_[slot].slot;
+  ExpertReply header = header_;
+  for (std::uint8_t* end = output.data(); end < output.data() + output.size();) {
+    const Reply& reply = replies_[next_reply_++];
+    header.request_id = reply.request_id;
+    header.failed_slots = reply.failed_slots;
+    end = CopyBytes(EncodeMessageHead(header, reply.term_count * term_bytes), end);
+    for (const auto& [row, weight] : std::span(terms_).subspan(next_term_, reply.term_count)) {
+      if (weight) {
+        ComputeTerm(*weight, row, hidden_size_, end);
+      } else {
+        std::memcpy(end, row, term_bytes);
+      }
+      end += term_bytes;
     }
-    const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_count;
-    stream.AppendHeader(reply, term_count * term_bytes);
-    for (std::size_t slot = 0; slot < term_count; ++slot) {
-      ComputeTerm(slots_[slot].weight, outputs_[slot], hidden_size_,
-                  stream.AppendSpace(term_bytes));
-    }
-    slots_ = slots_.subspan(slot_count);
-    outputs_ = outputs_.subspan(slot_count);
-    byte_count += term_count * term_bytes;
+    next_term_ += reply.term_count;
   }
 }
 
-void ReplyBatch::CopyBorrowedData(std::shared_ptr<void> output_storage, MemoryPool& pool) {
-  auto data = std::make_unique<OwnedData>(OwnedData{{requests_.begin(), requests_.end()},
-                                                    {slots_.begin(), slots_.end()},
-                                                    {outputs_.begin(), outputs_.end()},
-                                                    std::move(output_storage)});
-  if (data->output_storage == nullptr) {
-    data->output_storage = pool.Allocate(outputs_.size() * GetTermBytes());
-    auto* copy = static_cast<std::uint8_t*>(data->output_storage.get());
-    for (const std::uint8_t*& output : data->outputs) {
-      if (output == nullptr) continue;
-      std::memcpy(copy, output, GetTermBytes());
-      output = std::exchange(copy, copy + GetTermBytes());
-    }
+// It begins with the last row, so the rows that are written meanwhile need no copy.
+void ReplyBatch::CopyRows(std::shared_ptr<void> storage) {
+  storage_ = std::move(storage);
+  auto* copy = static_cast<std::uint8_t*>(storage_.get());
+  std::unique_lock lock(mutex_);
+  for (std::size_t end = terms_.size(); end > next_term_; --end, copy += GetTermBytes()) {
+    lock.unlock();
+    std::memcpy(copy, terms_[end - 1].row, GetTermBytes());
+    lock.lock();
+    terms_[end - 1].row = copy;
   }
-  requests_ = data->requests;
-  slots_ = data->slots;
-  outputs_ = data->outputs;
-  owned_data_ = std::move(data);
 }
 
 }  // namespace hulmesh::internal

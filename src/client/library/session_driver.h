@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/library/adaptive_mutex.h"
+#include "base/adaptive_mutex.h"
 #include "client/library/cluster_requests.h"
 #include "client/library/connection_pool.h"
 #include "client/protocol/client_session.h"

@@ -12,6 +12,8 @@ namespace {
 
 // Starting a thread takes about as long as copying this much.
 constexpr std::size_t kMinBytesPerThread = 256 << 10;
+// The caller waits while its received rows are sorted, and its node is idle.
+constexpr std::size_t kBytesPerCopyThread = 16 << 20;
 
 // Calls `function` for each rank index, in parallel if the calls copy enough `byte_count` in all.
 void ForEachRank(std::size_t rank_count, std::size_t byte_count,
@@ -74,11 +76,12 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
   tokens.rows = {rows, row_count * row_bytes};
   tokens.expert_ids.assign(row_count * top_k, kNoExpert);
   tokens.weights.resize(row_count * top_k);
+  std::vector<const std::uint8_t*> source_rows;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const ExpertRequest& request = requests[index];
     const std::size_t row = open_requests.rows[index];
     if (row == tokens.source_ranks.size()) {
-      std::memcpy(rows + row * row_bytes, request.row.data(), row_bytes);
+      source_rows.push_back(request.row.data());
       tokens.source_ranks.push_back(request.source);
       tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
     }
@@ -87,6 +90,13 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
       tokens.weights[row * top_k + slot.slot] = slot.weight;
     }
   }
+  const std::size_t part_count = 1 + row_count * row_bytes / kBytesPerCopyThread;
+  const auto copy_part = [&](std::size_t part) {
+    for (std::size_t row = part * row_count / part_count; row < (part + 1) * row_count / part_count;
+         ++row)
+      std::memcpy(rows + row * row_bytes, source_rows[row], row_bytes);
+  };
+  part_count == 1 ? copy_part(0) : RunInParallel(part_count, copy_part);
   return tokens;
 }
 
@@ -133,8 +143,9 @@ void CollectRequests(const GroupDescription& group, ConnectionPool& connections,
   step.received = std::make_shared<std::vector<ReceivedTokens>>(std::move(received));
 }
 
-void SendTerms(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
-               std::span<const ExpertTerms> terms) {
+std::vector<std::optional<BorrowedTerms>> SendTerms(const GroupDescription& group,
+                                                    ConnectionPool& connections, ClientStep& step,
+                                                    std::span<const ExpertTerms> terms) {
   const std::vector<ReceivedTokens>& received = *step.received;
   const std::size_t term_bytes = std::size_t{2} * group.settings.hidden_size;
   const std::size_t top_k = group.settings.top_k;
@@ -157,14 +168,14 @@ void SendTerms(const GroupDescription& group, ConnectionPool& connections, Clien
         tokens.rank, static_cast<double>(byte_count) / static_cast<double>(term_bytes),
         group.settings.hidden_size, tokens.row_count, slot_count);
   }
+  std::vector<std::optional<BorrowedTerms>> borrowed_terms(received.size());
   ForEachRank(received.size(), total_byte_count, [&](std::size_t index) {
     const std::span expert_ids = received[index].expert_ids;
     const bool has_term_per_row =
         rank_terms[index].size() == received[index].row_count * term_bytes;
     Reader reader(rank_terms[index]);
     const OpenRequests requests = std::exchange(step.open_requests[index], {});
-    std::vector<ExpertReply> replies;
-    replies.reserve(requests.rows.size());
+    const auto replies = std::make_shared<ReplyBatch>(ExpertReply{}, group.settings.hidden_size);
     Bytes split_replies;
     for (std::size_t begin = 0, end = 0; begin < requests.rows.size(); begin = end) {
       const std::size_t row = requests.rows[begin];
@@ -173,7 +184,9 @@ void SendTerms(const GroupDescription& group, ConnectionPool& connections, Clien
           has_term_per_row ? 1 : CountSlots(expert_ids.subspan(row * top_k, top_k));
       const ByteView row_terms = reader.TakeBytes(term_count * term_bytes);
       if (end == begin + 1) {
-        replies.push_back({.request_id = requests.refusals[begin].request_id, .terms = row_terms});
+        replies->AddReply(requests.refusals[begin].request_id);
+        for (std::size_t term = 0; term < term_count; ++term)
+          replies->AddTerm(&row_terms[term * term_bytes]);
       } else {
         AppendSplitReplies(std::span(requests.refusals).subspan(begin, end - begin), row_terms,
                            term_bytes, split_replies);
@@ -181,14 +194,18 @@ void SendTerms(const GroupDescription& group, ConnectionPool& connections, Clien
     }
     if (!split_replies.empty())
       connections[index].SendReplies(requests.connection_generation, split_replies);
-    connections[index].SendBorrowedReplies(requests.connection_generation, replies);
+    borrowed_terms[index].emplace(replies, *group.memory_pool);
+    connections[index].SendReplies(requests.connection_generation, replies);
   });
+  return borrowed_terms;
 }
 
 void RefuseRequests(ConnectionPool& connections, ClientStep& step) {
   for (std::size_t index = 0; index < step.open_requests.size(); ++index) {
     const OpenRequests requests = std::exchange(step.open_requests[index], {});
-    connections[index].SendBorrowedReplies(requests.connection_generation, requests.refusals);
+    Bytes messages;
+    for (const ExpertReply& refusal : requests.refusals) AppendClientMessage(refusal, messages);
+    if (!messages.empty()) connections[index].SendReplies(requests.connection_generation, messages);
   }
 }
 

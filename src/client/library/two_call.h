@@ -11,10 +11,11 @@ namespace hulmesh::internal {
 void CollectRequests(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
                      const std::vector<bool>& is_dispatched);
 
-// Answers the requests of `step`. Throws InvalidArgument before it sends anything. The
-// connections borrow `terms` until ConnectionPool::CopyBorrowedBytes.
-void SendTerms(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
-               std::span<const ExpertTerms> terms);
+// Answers the requests of `step`. Throws InvalidArgument before it sends anything. `terms` must
+// outlive the result.
+[[nodiscard]] std::vector<std::optional<BorrowedTerms>> SendTerms(
+    const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
+    std::span<const ExpertTerms> terms);
 
 // Refuses the collected requests of `step` that have no answer.
 void RefuseRequests(ConnectionPool& connections, ClientStep& step);

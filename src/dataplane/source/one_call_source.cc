@@ -7,7 +7,8 @@ namespace {
 
 // Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
 constexpr std::size_t kWindowBytes = 1 << 20;
-// A worker reads an expert's weights once for each window, so small clusters have larger ones.
+// A worker reads an expert's weights once for each window, so small clusters have larger ones,
+// unless its calls are cheap.
 constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
 // Half of a long step's batch is in flight only if the machines are behind the router's pace, and
 // more would only lengthen the queues. Measurements: journal/data-plane-limits.md.
@@ -112,7 +113,7 @@ bool OneCallSource::IsWindowOpen() const {
   const std::size_t rank_byte_count = byte_count * GetContext().sharing_count;
   const std::size_t rank_open_count = GetAttempts().GetPendingCount() * GetContext().sharing_count;
   if (byte_count >= kWindowBytes &&
-      (config.expert_mode == ExpertMode::kBuiltin ||
+      (config.expert_mode == ExpertMode::kBuiltin || GetContext().are_calls_cheap ||
        rank_byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
     return false;
   }

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-namespace hulmesh::internal {
+namespace hulmesh {
 
 // A mutex that spins briefly before it sleeps. For locks that many threads hold for a microsecond
 // each, where a wake-up would take a hundred times as long.
@@ -13,4 +13,4 @@ class AdaptiveMutex : public std::mutex {
   AdaptiveMutex() { *native_handle() = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP; }
 };
 
-}  // namespace hulmesh::internal
+}  // namespace hulmesh
