@@ -49,12 +49,16 @@ PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, Batch
       request_(std::move(request)),
       phase_(context.random.DrawIndex(1024) / 1024.0) {
   const std::size_t top_k = context.config.top_k;
+  std::size_t first_count = 0;
   for (std::uint32_t token = 0; token < request_.expert_ids.size() / top_k; ++token) {
     if (IsPaddingToken(request_.expert_ids.subspan(token * top_k, top_k))) {
       padding_tokens_.push_back(token);
     } else {
       tokens_.push_back(token);
-      std::swap(tokens_.back(), tokens_[context.random.DrawIndex(tokens_.size())]);
+      const std::span part =
+          std::span(tokens_).subspan(token < request_.first_token_count ? 0 : first_count);
+      std::swap(part.back(), part[context.random.DrawIndex(part.size())]);
+      first_count += token < request_.first_token_count ? 1 : 0;
     }
   }
   SetBusiestLinkTime({});

@@ -50,6 +50,7 @@ struct BatchRequest {
   MachineSet avoided_hosts;
   std::span<const MachineId> backup_holders;  // Without the source.
   int source_count = 0;  // The ranks that take part in the step; 0 means all members.
+  std::uint32_t first_token_count = 0;  // The tokens below this index are sent before the others.
 };
 
 // The part of a route below one link.

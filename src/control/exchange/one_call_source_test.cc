@@ -486,5 +486,54 @@ TEST_F(OneCallSourceTest, DropsMovedExpertOnlyAfterItsOpenRequests) {
   EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
 }
 
+// Only the first and the last token of a batch of 2 MiB are not padding. Half of it has arrived.
+class UploadTest : public OneCallSourceTest {
+ public:
+  static constexpr std::uint32_t kTokenCount = 1 << 16;
+
+  UploadTest() {
+    config.hidden_size = 16;
+    StartWorkers({1, 5});
+    std::vector<ExpertId> expert_ids(std::size_t{2} * kTokenCount, kNoExpert);
+    expert_ids.front() = expert_ids.back() = 0;
+    GetExchange(0).OpenSource(kCall, kCaller, 1, MakeSubmit(expert_ids));
+    GetExchange(0).StartSource(kCall, {});
+    AppendHalf();
+  }
+  void AppendHalf() {
+    GetExchange(0).AppendRows(kCall, Bytes(1 << 20));
+    RunUntilIdle();
+  }
+  void ExpectLastResult(float value) {
+    EXPECT_EQ(machines[0].missing_row_counts.at(kCall), 1U);
+    EXPECT_THAT(machines[0].seals, IsEmpty());
+    AppendHalf();
+    AnswerRequests({1, 5});
+    EXPECT_THAT(machines[0].results[0],
+                ElementsAre(Pair(0, Result{0, 1}), Pair(kTokenCount - 1, Result{0, value})));
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
+  }
+};
+
+TEST_F(UploadTest, SendsOnlyTheTokensWhoseRowsHaveArrivedInEachEpoch) {
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  BeginEpoch();
+  RunUntilIdle();
+  AnswerRequests({1});
+  ExpectLastResult(10);
+}
+
+TEST_F(UploadTest, DelaysNoPlacementAndSendsLaterRowsOnTheNewOne) {
+  AnswerRequests({1});
+  ApplyEntry(PlacementStaged{1, 8, false, {{0, 3, {1, 1, 0}}}});
+  ApplyEntry(PlacementPrepared{1});
+  RunUntilIdle();
+  ConfirmLoad(1);
+  ConfirmLoad(5);
+  ApplyEntry(PlacementSwitched{});
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
+  ExpectLastResult(50);
+}
+
 }  // namespace
 }  // namespace hulmesh

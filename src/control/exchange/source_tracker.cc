@@ -33,7 +33,11 @@ SourceTracker::SourceTracker(ExchangeContext& context, const SourceId& id, Conne
 void SourceTracker::AppendRows(ByteView rows) {
   if (batch_ == nullptr) return;
   if (std::optional<Failure> failure = batch_->AppendRows(rows)) return Fail(std::move(*failure));
-  if (batch_->HasAllRows()) MarkChanged();
+  if (!batch_->HasAllRows()) return;
+  MarkChanged();
+  if (!IsStoring()) return;
+  batch_.reset();
+  context_.shards.BroadcastCommand(shard_command::CompleteSource{id_.call});
 }
 
 void SourceTracker::Start(Time worker_deadline) {
@@ -107,7 +111,8 @@ SourceState SourceTracker::GetState() const {
 }
 
 bool SourceTracker::AreTokensFinished() const {
-  return IsStoring() && std::ranges::all_of(shard_progress_, &SourceProgress::are_tokens_finished);
+  return IsStoring() && batch_ == nullptr &&
+         std::ranges::all_of(shard_progress_, &SourceProgress::are_tokens_finished);
 }
 
 bool SourceTracker::IsDelivered() const {
@@ -162,7 +167,7 @@ Failure SourceTracker::DescribeWorkerConflict(const UnavailableSlots& answer) co
 
 bool SourceTracker::NeedsPoll() const {
   if (IsIdle()) return false;
-  return IsStoring() ? !round_epoch_ || AreTokensFinished() : batch_->HasAllRows();
+  return IsStoring() ? !round_epoch_ || AreTokensFinished() : batch_->HasFirstRows();
 }
 
 void SourceTracker::Poll() {
@@ -174,7 +179,8 @@ void SourceTracker::Poll() {
 
 void SourceTracker::OpenShardSources() {
   const ShardSet& shards = context_.shards;
-  const std::shared_ptr<const SourceBatch> batch = std::move(batch_);
+  const std::shared_ptr<const SourceBatch> batch = batch_;
+  if (batch->HasAllRows()) batch_.reset();
   std::vector<std::vector<std::uint32_t>> token_indexes(shards.GetCount());
   std::uint32_t row_count = 0;
   for (std::uint32_t token_index = 0; token_index < batch->GetTokenCount(); ++token_index) {
@@ -189,8 +195,9 @@ void SourceTracker::OpenShardSources() {
   for (std::size_t index = 0; index < shards.GetCount(); ++index) {
     shard_progress_.push_back({id_, token_indexes[index].empty()});
     if (token_indexes[index].empty()) continue;
-    shards.GetChannel(index).SendCommand(shard_command::OpenSource{
-        id_, tag_, connection_, batch, std::move(token_indexes[index]), worker_deadline_});
+    shards.GetChannel(index).SendCommand(
+        shard_command::OpenSource{id_, tag_, connection_, batch, std::move(token_indexes[index]),
+                                  worker_deadline_, batch_ ? batch->GetRowCount() : UINT32_MAX});
   }
 }
 

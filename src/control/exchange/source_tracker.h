@@ -62,7 +62,7 @@ class SourceTracker {
   const ClientId client_;
   StepTag tag_;
   Time worker_deadline_{};
-  std::shared_ptr<SourceBatch> batch_;  // Until the shards have it, or the source stops.
+  std::shared_ptr<SourceBatch> batch_;  // Until the shards have all of it, or the source stops.
   Phase phase_ = Phase::kHeld;
   bool is_dropped_ = false;
   std::optional<Failure> failure_;

@@ -42,7 +42,7 @@ struct SetCaller {
   ConnectionId connection = 0;
 };
 
-// Gives the shard its tokens of a batch that has all its rows. Their results go to `connection`.
+// Gives the shard its tokens of a batch. Their results go to `connection`.
 struct OpenSource {
   SourceId source;
   StepTag tag;
@@ -51,6 +51,12 @@ struct OpenSource {
   std::vector<std::uint32_t> token_indexes;  // Ascending, not empty, and without padding.
   // Until then, a token whose last host has no worker is retried instead of refused.
   Time worker_deadline{};
+  std::uint32_t row_count = UINT32_MAX;  // The batch's later rows may be read after CompleteSource.
+};
+
+// The batch of an open source now has all its rows.
+struct CompleteSource {
+  CallId call;
 };
 
 // Sends the tokens of an open source that are neither finished nor in flight. It comes once in each
@@ -92,11 +98,10 @@ struct InspectCall {
 
 }  // namespace shard_command
 
-using ShardCommand =
-    std::variant<shard_command::InstallSnapshot, shard_command::EndEpoch,
-                 shard_command::RetainSources, shard_command::SetCaller, shard_command::OpenSource,
-                 shard_command::BeginRound, shard_command::DropSource, shard_command::PassBarrier,
-                 shard_command::HandleTimeout, shard_command::CloseCalls,
-                 shard_command::InspectCall>;
+using ShardCommand = std::variant<
+    shard_command::InstallSnapshot, shard_command::EndEpoch, shard_command::RetainSources,
+    shard_command::SetCaller, shard_command::OpenSource, shard_command::CompleteSource,
+    shard_command::BeginRound, shard_command::DropSource, shard_command::PassBarrier,
+    shard_command::HandleTimeout, shard_command::CloseCalls, shard_command::InspectCall>;
 
 }  // namespace hulmesh

@@ -6,6 +6,11 @@
 namespace hulmesh {
 namespace {
 
+// A shorter rest of a batch arrives within a round of the event loop.
+constexpr std::size_t kMinOverlappedBytes = 1 << 20;
+// A row arrives about this many times faster than its token is exchanged.
+constexpr std::size_t kMaxRowsPerFirstRow = 12;
+
 // Returns an empty string for a valid `submit`.
 std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
   if (!submit.rejection.empty()) return TruncateText(submit.rejection, kMaxTextBytes);
@@ -60,6 +65,12 @@ std::optional<Failure> SourceBatch::AllocateRows() {
   if (!failure)
     rows_ = std::make_unique_for_overwrite<std::uint8_t[]>(submit_.token_count * row_bytes_);
   return failure;
+}
+
+bool SourceBatch::HasFirstRows() const {
+  const std::size_t missing_count = submit_.token_count - row_count_;
+  return missing_count == 0 || (missing_count * row_bytes_ >= kMinOverlappedBytes &&
+                                row_count_ * kMaxRowsPerFirstRow >= missing_count);
 }
 
 // A client that does not read makes the node hold each result twice.

@@ -13,8 +13,9 @@ namespace hulmesh {
 [[nodiscard]] std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId rank,
                                                     const Submit& submit);
 
-// The node's private copy of one rank's input in one call. The control plane fills it; once it has
-// all rows, any thread may call the const methods.
+// The node's private copy of one rank's input in one call. The control plane fills it, and tells
+// the shards which rows they may read. They may use the other const methods, except those on the
+// rows' count.
 class SourceBatch {
  public:
   // Takes the tokens of a valid `submit`. `memory` must outlive the batch.
@@ -29,7 +30,11 @@ class SourceBatch {
   [[nodiscard]] std::optional<Failure> UseResultMemory() const;
 
   [[nodiscard]] std::uint32_t GetTokenCount() const { return submit_.token_count; }
+  [[nodiscard]] std::uint32_t GetRowCount() const { return row_count_; }
   [[nodiscard]] bool HasAllRows() const { return row_count_ == submit_.token_count; }
+  // Returns whether sending should begin. The first rows of a large batch keep the links busy until
+  // the others have arrived.
+  [[nodiscard]] bool HasFirstRows() const;
 
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::size_t token_index) const {
     return std::span(submit_.expert_ids).subspan(token_index * top_k_, top_k_);

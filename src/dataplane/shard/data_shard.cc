@@ -89,6 +89,11 @@ void DataShard::Apply(shard_command::OpenSource command) {
     active_sources_[call] = &step->OpenSource(std::move(command));
 }
 
+void DataShard::Apply(shard_command::CompleteSource command) {
+  const auto found = active_sources_.find(command.call);
+  if (found != active_sources_.end()) found->second->HandleAllRows();
+}
+
 void DataShard::Apply(shard_command::BeginRound command) {
   const auto found = active_sources_.find(command.call);
   if (found == active_sources_.end()) return;

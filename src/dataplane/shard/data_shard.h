@@ -53,6 +53,7 @@ class DataShard final : private StepRecordHandler {
   void Apply(const shard_command::RetainSources& command);
   void Apply(const shard_command::SetCaller& command);
   void Apply(shard_command::OpenSource command);
+  void Apply(shard_command::CompleteSource command);
   void Apply(shard_command::BeginRound command);
   void Apply(shard_command::DropSource command);
   void Apply(shard_command::PassBarrier command);

@@ -18,6 +18,7 @@ Source::Source(ShardContext& context, shard_command::OpenSource command)
       connection_(command.connection),
       worker_deadline_(command.worker_deadline),
       batch_(std::move(command.batch)),
+      row_count_(command.row_count),
       is_unfinished_(batch_->GetTokenCount()),
       unfinished_count_(command.token_indexes.size()),
       attempts_(batch_->GetTokenCount()) {
@@ -58,6 +59,7 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   for (std::uint32_t token_index = 0; token_index < is_unfinished_.size(); ++token_index) {
     if (IsFinished(token_index) || attempts_.IsInFlight(token_index)) continue;
     round.token_indexes.push_back(token_index);
+    round.first_token_count += token_index < row_count_ ? 1 : 0;
     std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
   }
   if (context_.config.expert_mode == ExpertMode::kClient && tag_.is_two_call == 0) {
@@ -68,7 +70,8 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   BatchRequest request{.layer = tag_.layer,
                        .placement = placement.current,
                        .expert_ids = round.expert_ids,
-                       .backup_holders = round.backup_holders};
+                       .backup_holders = round.backup_holders,
+                       .first_token_count = round.first_token_count};
   if (const JobSnapshot* job = context_.snapshot->FindJob(tag_.job))
     request.source_count = static_cast<int>(job->ranks->size());
   ConstrainRound(round.token_indexes, request);
@@ -94,6 +97,27 @@ void Source::Poll() {
   MarkChanged();
 }
 
+void Source::HandleAllRows() {
+  const bool is_outdated =
+      IsAwaitingRows() && round_->placement_version != context_.snapshot->placement->version;
+  row_count_ = UINT32_MAX;
+  if (!is_outdated) return;
+  Relay& relay = *round_->relay;
+  shard_command::BeginRound command{id_.call, relay.GetTag().epoch, round_->backup_holders};
+  round_.reset();
+  BeginRound(relay, std::move(command));
+}
+
+bool Source::IsAwaitingRows() const {
+  return row_count_ != UINT32_MAX && tag_.is_two_call == 0 && IsRunning() &&
+         round_->routed_count == round_->first_token_count && attempts_.GetPendingCount() == 0;
+}
+
+bool Source::CanRouteToken() const {
+  return (row_count_ == UINT32_MAX || round_->routed_count < round_->first_token_count) &&
+         IsWindowOpen();
+}
+
 void Source::SendDueTokens() {
   Round& round = *round_;
   thread_local TokenRoute route;
@@ -101,7 +125,7 @@ void Source::SendDueTokens() {
     if (!round.retries.empty() && context_.now >= round.retries.begin()->first) {
       const std::uint32_t token_index = round.retries.extract(round.retries.begin()).mapped();
       if (!IsFinished(token_index)) RetryToken(token_index);
-    } else if (IsWindowOpen() && context_.now >= round.router->GetNextSendTime()) {
+    } else if (CanRouteToken() && context_.now >= round.router->GetNextSendTime()) {
       round.router->RouteNextToken(context_.now, route);
       ++round.routed_count;
       const std::uint32_t token_index = round.token_indexes[route.token_index];
@@ -122,13 +146,13 @@ Time Source::GetNextDeadline() const {
   if (HasEnded()) return context_.now;
   if (!IsRunning()) return kNever;
   return std::min(round_->retries.empty() ? kNever : round_->retries.begin()->first,
-                  IsWindowOpen() ? round_->router->GetNextSendTime() : kNever);
+                  CanRouteToken() ? round_->router->GetNextSendTime() : kNever);
 }
 
 std::optional<PlacementVersion> Source::GetPlacementVersion() const {
   // The tokens of a two-call step keep their hosts in later rounds.
   if (tag_.is_two_call != 0 && batch_ != nullptr) return first_placement_version_;
-  if (!IsRunning()) return std::nullopt;
+  if (!IsRunning() || IsAwaitingRows()) return std::nullopt;
   return round_->placement_version;
 }
 

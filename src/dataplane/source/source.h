@@ -27,6 +27,7 @@ class Source {
   virtual void HandleBarrier() {}
   virtual void HandleSnapshotChanged() {}
   void HandleLinksChanged();
+  void HandleAllRows();
   // Reports the first failure. The source stops in the next Poll.
   void Fail(decltype(shard_event::SourceFailed::cause) cause);
 
@@ -118,9 +119,14 @@ class Source {
     std::vector<std::uint16_t> announced_counts;  // As in EncodeRoute.
     std::unique_ptr<BatchRouter> router;
     std::size_t routed_count = 0;
+    std::uint32_t first_token_count = 0;  // Those that had their rows at the start.
     std::multimap<Time, std::uint32_t> retries;
   };
 
+  [[nodiscard]] bool CanRouteToken() const;
+  // True while a one-call round has only tokens left whose rows have not arrived. It then needs no
+  // placement, so that a paused client delays no change of that.
+  [[nodiscard]] bool IsAwaitingRows() const;
   void SendDueTokens();
   // Returns the tokens whose latest attempt precedes `epoch` and may have lost a record.
   [[nodiscard]] std::vector<std::uint32_t> ListLostTokens(Epoch epoch) const;
@@ -135,6 +141,7 @@ class Source {
   const ConnectionId connection_;
   const Time worker_deadline_;
   std::shared_ptr<const SourceBatch> batch_;
+  std::uint32_t row_count_;          // As in OpenSource.
   std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
   std::uint32_t unfinished_count_;
   std::uint32_t refused_count_ = 0;
