@@ -45,6 +45,7 @@ foreach(module_list IN LISTS module_lists)
   add_subdirectory(${module_directory})
 endforeach()
 add_subdirectory(experiments)
+add_subdirectory(tools/baselines)
 
 # An interpreter cannot load an extension that needs a sanitizer's runtime.
 if(HULMESH_BUILD_PYTHON AND NOT HULMESH_SANITIZE)
