@@ -48,11 +48,46 @@ class TailCase:
     flags: str
 
 
-Case = BenchCase | TailCase
+@dataclass(frozen=True)
+class BaselineCase:
+    """One run of a program of tools/baselines, which prints one line."""
+
+    name: str
+    program: str
+    flags: str = ""
+    machine_count: int = 0  # If nonzero, mpirun starts a process for each shard of each machine.
+    max_shard_count: int = 1  # A power of two. Fewer run if the cores do not suffice.
+    mpi_parameters: str = ""  # NAME=VALUE pairs of Open MPI.
+
+
+Case = BenchCase | TailCase | BaselineCase
 
 
 def list_cases() -> list[Case]:
-    return [*list_speed_cases(), *list_fault_cases(), *list_overload_cases(), *list_tail_cases()]
+    cases: list[Case] = [*list_speed_cases(), *list_fault_cases(), *list_overload_cases()]
+    return [*cases, *list_tail_cases(), *list_baseline_cases()]
+
+
+def list_baseline_cases() -> Iterator[BaselineCase]:
+    """The settings of MPI are the fastest in journal/baselines.md."""
+    yield BaselineCase("roofline", "roofline")
+    decode = "--layers 58 --passes 20"
+    large_eager_limit = " ".join(
+        f"btl_tcp_{name}=1048576" for name in ("eager_limit", "rndv_eager_limit", "max_send_size")
+    )
+    for name, flags, machine_count, shard_count in (
+        ("fast", "--torus 2x2x2 --tokens 4096", 8, 4),
+        ("decode_8", f"--torus 2x2x2 --tokens 1 {decode}", 8, 1),
+        ("decode_16", f"--torus 4x4x1 --tokens 4 {decode}", 16, 1),
+        ("decode_32_tokens", f"--torus 2x2x2 --tokens 32 {decode}", 8, 4),
+    ):
+        for transport, parameters in (
+            ("tcp", f"btl=self,tcp {large_eager_limit}"),
+            ("shared_memory", "btl=self,vader btl_vader_eager_limit=32768"),
+        ):
+            yield BaselineCase(
+                f"mpi/{name}/{transport}", "mpi_peer", flags, machine_count, shard_count, parameters
+            )
 
 
 def list_tail_cases() -> Iterator[TailCase]:

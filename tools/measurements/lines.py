@@ -14,6 +14,8 @@ def format_line(case: Case, result: CaseResult) -> str:
     elif result.report is not None and isinstance(case, BenchCase):
         parts.append(format_fault(result.report) if case.faults else format_speed(result.report))
         parts.append(format_log(result.log_path.read_text().splitlines()))
+    elif result.report is not None:
+        parts.append(result.report["text"])
     if result.error:
         parts.append(f"FAILED: {result.error}")
     return f"{case.name:<28} {' | '.join(parts)}"

@@ -12,12 +12,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .cases import BenchCase, Case
+from .cases import BaselineCase, BenchCase, Case
 
 TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent
 # The link rates of the bench cases suit this many cores, and are scaled down on fewer.
 FULL_CORE_COUNT = 32
 PORT_COUNT = 6
+MPI_LAUNCHER = "mpirun --allow-run-as-root --use-hwthread-cpus --oversubscribe --bind-to none"
+MPI_PARAMETERS = "pml=ob1 btl_tcp_if_include=lo oob_tcp_if_include=lo"
 
 Report = dict[str, Any]
 
@@ -54,12 +56,37 @@ def run_case(case: Case, options: RunOptions) -> CaseResult:
         command = [options.get_program(), "bench", *list_bench_flags(case, options)]
         with run_busy_loops(case.busy_loops_per_core * count_cores()):
             report, error = run_with_report([*command, "--log", log_path], report_path)
+    elif isinstance(case, BaselineCase):
+        report, error = run_baseline(case, options)
     else:
         python_path = f"{options.build_directory / 'python'}:{TOOLS_DIRECTORY}"
         command = ["env", f"PYTHONPATH={python_path}", "OPENBLAS_NUM_THREADS=1", sys.executable]
         command += ["-B", "-m", "fault_tails", *merge_flags(case.flags, options.extra_flags)]
         report, error = run_with_report(command, report_path)
     return CaseResult(report, error, log_path, time.monotonic() - start_time)
+
+
+def run_baseline(case: BaselineCase, options: RunOptions) -> tuple[Report | None, str]:
+    """Builds and runs the case's program. The report has its line as `text`."""
+    build = ["cmake", "--build", str(options.build_directory), "--target", case.program]
+    if subprocess.run(build, capture_output=True, check=False).returncode != 0:
+        return None, f"`{' '.join(build)}` failed; mpi_peer needs libopenmpi-dev at configuration"
+    command = [str(options.build_directory / "bin" / case.program)]
+    command += merge_flags(case.flags, options.extra_flags)
+    prefix = ""
+    if case.machine_count > 0:
+        shard_count = case.max_shard_count
+        while shard_count > 1 and shard_count * case.machine_count > count_cores():
+            shard_count //= 2
+        process_count = shard_count * case.machine_count
+        prefix = f"{process_count} processes: "
+        launcher = [*MPI_LAUNCHER.split(), "-n", str(process_count)]
+        for parameter in f"{MPI_PARAMETERS} {case.mpi_parameters}".split():
+            launcher += ["--mca", *parameter.split("=")]
+        command = launcher + command
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    error = "" if process.returncode == 0 else process.stderr.partition("\n")[0] or "wrong results"
+    return {"text": prefix + process.stdout.strip()}, error
 
 
 def merge_flags(case_flags: str, extra_flags: Sequence[str]) -> list[str]:
