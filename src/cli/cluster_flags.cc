@@ -131,7 +131,8 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
   AddFlag(command, "--fsync,!--no-fsync", defaults.fsync,
           "Sync each copy before its step is acknowledged, so that it survives a power loss",
           AssignTo(&Config::fsync));
-  AddFlag(command, "--compression", string("on"), "Compress rows on links and disks, without loss",
+  AddFlag(command, "--compression", string("on"),
+          "Compress rows without loss: on disks, and on links that are slower than the CPUs",
           ParseInto(&Config::compresses_rows, [](auto& text) { return text == "on"; }))
       ->check(CLI::IsMember({"on", "off"}));
 }

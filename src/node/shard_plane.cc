@@ -7,7 +7,7 @@ namespace hulmesh {
 namespace {
 
 ClusterConfig MakePlaneConfig(ClusterConfig config) {
-  config.link_bytes_per_second /= config.data_thread_count;
+  config.link_bytes_per_second /= std::exchange(config.data_thread_count, 1);
   return config;
 }
 

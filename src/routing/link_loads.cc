@@ -21,12 +21,13 @@ float TakeMeanSize(StepTraffic::Sizes& sizes) {
 }  // namespace
 
 double EstimateDispatchRowBytes(const ClusterConfig& config) {
-  return config.compresses_rows ? EstimateEncodedRowBytes(config.dispatch_dtype, config.hidden_size)
-                                : static_cast<double>(config.GetDispatchRowBytes());
+  return config.CompressesLinkRows()
+             ? EstimateEncodedRowBytes(config.dispatch_dtype, config.hidden_size)
+             : static_cast<double>(config.GetDispatchRowBytes());
 }
 
 double EstimateSumBytes(const ClusterConfig& config, int term_count) {
-  return config.compresses_rows && term_count == 1
+  return config.CompressesLinkRows() && term_count == 1
              ? EstimateEncodedRowBytes(DispatchDtype::kBf16, config.hidden_size)
              : EstimatePartialSumBytes(term_count, config.hidden_size);
 }

@@ -98,6 +98,20 @@ void ValidateSlotCount(std::string_view option, int slot_count, const ClusterCon
           config.min_replica_count, kMaxSlotMachineProduct);
 }
 
+// The figures are from journal/row-compression.md.
+bool ClusterConfig::CompressesLinkRows() const {
+  // A thread compresses away about this many bytes a second, less the cost of sending them.
+  constexpr double kSavedBytesPerSecond = 10e9 / 8;
+  // With more machines, a row crosses so many sockets that compression also saves CPU time.
+  constexpr int kMaxPlainMachineCount = 256;
+  if (!compresses_rows || GetMachineCount() > kMaxPlainMachineCount) return compresses_rows;
+  // Between hosts, `unlimited` says nothing about the network.
+  if (link_bytes_per_second == 0) return !host_indexes.empty();
+  int link_count = 0;
+  for (Port port = 0; port < kPortCount; ++port) link_count += topology.HasLink(port) ? 1 : 0;
+  return link_count * link_bytes_per_second <= data_thread_count * kSavedBytesPerSecond;
+}
+
 void ValidateClusterConfig(const ClusterConfig& config) {
   ValidateRange("machine_count", config.GetMachineCount(), 1, kMaxMachineCount);
   ValidateRange("--experts", config.expert_count, 1, kMaxExpertCount);

@@ -43,7 +43,7 @@ struct ClusterConfig {
   // The serving time after which results that no client has received expire. Empty means never.
   std::optional<Duration> unclaimed_retention = std::chrono::hours(1);
   bool fsync = true;
-  bool compresses_rows = true;   // Without loss, on links and on disks.
+  bool compresses_rows = true;   // Without loss: on disks, and see CompressesLinkRows.
   int rebalance_slot_count = 0;  // Per layer, for the rebalancer. 0 turns it off.
   int min_replica_count = 1;     // Of each expert, in distinct failure domains.
   int data_thread_count = 1;     // Shards of a machine. A single one runs on the node's thread.
@@ -72,6 +72,8 @@ struct ClusterConfig {
     return retained_step_count.value_or(
         std::max(kDefaultRetainedStepCount, is_job_live ? layer_count : 0));
   }
+  // Returns whether tokens and terms are compressed: only if that saves more time than it takes.
+  [[nodiscard]] bool CompressesLinkRows() const;
   [[nodiscard]] std::size_t GetDispatchRowBytes() const {
     return hulmesh::GetDispatchRowBytes(dispatch_dtype, hidden_size);
   }

@@ -74,7 +74,8 @@ void Relay::MoveOpenTokenCount(std::size_t& total_open_token_count) {
 void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
                        std::uint8_t progress, ByteView route, ByteView row) {
   thread_local Bytes buffer;
-  if (config_.compresses_rows) row = EncodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
+  if (config_.CompressesLinkRows())
+    row = EncodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
   DistributeToken(kLocalPort,
                   {.header = {RecordType::kDispatch, 0, progress},
                    .handle = source_handle,
@@ -261,7 +262,7 @@ void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
   }
   // A term that is added here is never encoded.
   const Entry& entry = GetEntry(handle);
-  if (config_.compresses_rows && count == 1 && slots == entry.slots &&
+  if (config_.CompressesLinkRows() && count == 1 && slots == entry.slots &&
       entry.parent_port != kLocalPort) {
     thread_local Bytes buffer;
     sums[0].bytes = EncodeRow(DispatchDtype::kBf16, config_.hidden_size, terms, buffer);
