@@ -1,5 +1,7 @@
 # Exact sums: encoding and kernels
 
+[Sums in one pass](sum-tiles.md) have replaced the arithmetic and the bit order below. The sizes still hold.
+
 ## Problem
 
 A reference step has 1.2 million expert calls, about 1 million merges and 150,000 final roundings. At 50 Mbit/s

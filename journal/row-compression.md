@@ -57,3 +57,24 @@ That simulation charged no CPU time. [The limits of the data plane](data-plane-l
 
 The product's kernels take [271 + 197 ns](figures-0.2.0.md#row-compression), measured on a busy host. They are
 2.9% of the nodes' profile in `reference`.
+
+## Fast links
+
+Real processes on 32 quiet EPYC vCPUs with AVX2, at hidden size 7168; three runs, in each of which the two variants alternate. Stored rows are compressed in both.
+
+| Case | Compressed: ms; CPU us a token | Plain |
+|---|---|---|
+| 2x2x2, 2,048 tokens, unlimited | 183-217; 258-269 | 178-207; 246-250 |
+| The same with client experts | 334-349; 362-368 | 314-359; 339-366 |
+| A pass of 58 layers, 4x4x1, 4 tokens | 158-163; 597-620 | 149-151; 556-562 |
+| 8x1x1, 1,024 tokens, 10 Gbit/s | 107-121; 294-301 | 100-125; 283-293 |
+| 4x4x4, 128 tokens, unlimited | 143-152; 555-574 | 149-155; 544-560 |
+| 8x8x8, 32 tokens, unlimited | 529-579; 976-1,029 | 553-601; 984-1,057 |
+
+I expected plain rows to save the codec's whole share, a tenth of the CPU time. They save half of it, because the sockets carry 11% more bytes. With more hops that cancels the gain, and on 512
+machines compression wins. The boundary of 256 machines lies between the last two rows, and was not measured.
+
+On 2x2x2, compression removes 12 kB of a token's link bytes for 12 to 17 us: near 10 Gbit/s for each thread. So rows stay plain where a machine's links together are faster than that.
+The ring above keeps compression, which costs it nothing measurable. Tokens and terms have about the same ratio, so one rule serves both.
+
+A decision from the queues' depth at run time was not built. Record sizes feed the link prices and the bounds, which a rule from the settings keeps the same on all machines and in the planner.

@@ -1,5 +1,7 @@
 # The instructions of a merge
 
+[Sums in one pass](sum-tiles.md) have replaced these kernels.
+
 ## Problem
 
 Merging [partial sums](exact-sums.md) took 2 of the 29 CPU seconds of a `reference` step, and 3 of 22 at hidden size 7168 on 4x4x8. Packing a

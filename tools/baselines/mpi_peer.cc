@@ -202,18 +202,19 @@ class PeerShard {
 
   void AddLocalTerms(int layer, const std::uint8_t* token, std::uint8_t* sum) {
     const TokenHeader& header = GetHeader(token);
-    const auto hosts = std::ranges::equal_range(header.hosts, machine_);
+    const std::size_t first_slot = std::ranges::find(header.hosts, machine_) - header.hosts.begin();
+    const std::size_t count = std::ranges::count(header.hosts, machine_);
     const RowSummary row =
         SummarizeRow(config_.dispatch_dtype, token + sizeof(header), config_.hidden_size);
     std::array<const std::uint8_t*, kTopK> terms{};
-    for (std::size_t index = 0; index < hosts.size(); ++index) {
-      const std::size_t slot = hosts.begin() - header.hosts.begin() + index;
-      std::uint8_t* term = hosts.size() == 1 ? sum : terms_.GetRow(index);
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::size_t slot = first_slot + index;
+      std::uint8_t* term = count == 1 ? sum : terms_.GetRow(index);
       ComputeBuiltinTerm(layer, header.experts[slot], header.weights[slot], row,
                          config_.hidden_size, term);
       terms[index] = term;
     }
-    if (hosts.size() > 1) AddRows({terms.data(), hosts.size()}, config_.hidden_size, sum);
+    if (count > 1) AddRows({terms.data(), count}, config_.hidden_size, sum);
   }
 
   void AddReplies(Chunk& chunk) {
