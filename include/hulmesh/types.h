@@ -26,9 +26,16 @@ using PlacementMap = std::vector<std::vector<std::int16_t>>;
 // The step number of a call that has none yet, or never gets one.
 inline constexpr std::uint64_t kNoStep = UINT64_MAX;
 
-// The element type of dispatch rows. A row is `hidden_size` BF16 values, or `hidden_size` FP8
-// e4m3fn values followed by one float32 scale per 128 values. Rows need no alignment.
-enum class Dtype : std::uint8_t { kBf16, kFp8 };
+// The element type of dispatch rows. A row is `hidden_size` values, followed by one scale for each
+// block of them. Rows need no alignment. With scales of one byte, `hidden_size` must be a multiple
+// of the block size. Of two 4-bit values, the first is in the lower half of their byte.
+enum class Dtype : std::uint8_t {
+  kBf16,   // Has no scales.
+  kFp8,    // E4M3 (e4m3fn) values, and a float32 scale per 128.
+  kMxfp8,  // E4M3 values, and an E8M0 scale per 32.
+  kMxfp4,  // E2M1 values, and an E8M0 scale per 32.
+  kNvfp4,  // E2M1 values, and an E4M3 scale per 16. The tensor's global scale is not in the row.
+};
 
 // The settings with which the cluster was started.
 struct ClusterSettings {
@@ -38,13 +45,14 @@ struct ClusterSettings {
   int hidden_size = 0;
   int layer_count = 0;
   int window = 0;       // Steps of one client group that may be in flight.
-  bool is_fp8 = false;  // The default of StepOptions::dtype.
+  bool is_fp8 = false;  // Whether `default_dtype` is Dtype::kFp8.
   bool has_client_experts = false;
-  std::size_t row_bytes = 0;        // Of a dispatch row of the default dtype.
-  int scale_count = 0;              // In such a row; 0 for BF16.
-  std::size_t max_token_count = 0;  // For one rank in one step.
+  std::size_t row_bytes = 0;           // Of a dispatch row of the default dtype.
+  int scale_count = 0;                 // In such a row; 0 for BF16.
+  std::size_t max_token_count = 0;     // For one rank in one step.
+  Dtype default_dtype = Dtype::kBf16;  // Of StepOptions::dtype.
 
-  [[nodiscard]] Dtype GetDefaultDtype() const { return is_fp8 ? Dtype::kFp8 : Dtype::kBf16; }
+  [[nodiscard]] Dtype GetDefaultDtype() const { return default_dtype; }
   [[nodiscard]] std::size_t GetRowBytes(Dtype dtype) const;
   [[nodiscard]] int GetScaleCount(Dtype dtype) const;
 };
@@ -57,15 +65,17 @@ using ExpertIdSpan = std::variant<std::span<const std::int16_t>, std::span<const
 struct TokenBatch {
   int rank = 0;
   std::size_t token_count = 0;
-  // `token_count` dispatch rows; or, if `scales` is given, FP8 [token_count, hidden_size].
+  // `token_count` dispatch rows; or only their values, if `scales` or `scale_codes` is given.
   std::span<const std::byte> rows;
-  std::span<const float> scales;   // Empty, or [token_count, scale_count].
+  std::span<const float> scales;   // Empty, or [token_count, scale_count] for kFp8.
   ExpertIdSpan expert_ids;         // [token_count, top_k]. -1 skips the slot.
   std::span<const float> weights;  // [token_count, top_k]
   // Receives the BF16 [token_count, hidden_size] result. If empty, the client provides the memory.
   // Its content is unspecified unless the step returns a result for this rank. It must not overlap
-  // the `rows`, `scales` or `output` of any batch of the call.
+  // the rows, scales or `output` of any batch of the call.
   std::span<std::uint16_t> output;
+  // Replaces `scales` for the dtypes whose scale is one byte.
+  std::span<const std::uint8_t> scale_codes;
 };
 
 // The combined results of one rank. Copies share the rows.

@@ -9,6 +9,7 @@ from hulmesh._arrays import Array, Rows, convert_batch
 from hulmesh._devices import Device, copy_to_host
 from hulmesh._torch_support import is_tracing
 from hulmesh.errors import InvalidArgument
+from hulmesh.reference import identify_rows
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 
@@ -17,7 +18,7 @@ class ConvertedBatches(NamedTuple):
     on_host: Batches
     devices: dict[int, Device]  # Of the original batches.
     native: list["_native.Batch"]
-    is_fp8: bool | None  # None without a batch.
+    dtype: str | None  # None without a batch.
     has_tokens: bool
 
 
@@ -68,7 +69,7 @@ def convert_batches(batches: Batches, settings: _native.ClusterSettings) -> Conv
             "torch.jit.trace and make_fx would record the results of a Hulmesh call as "
             "constants; use torch.compile"
         )
-    native_batches, is_fp8, has_tokens = [], None, False
+    native_batches, dtype, has_tokens = [], None, False
     host_batches, devices = {}, {}
     for rank, batch in batches.items():
         try:
@@ -78,8 +79,9 @@ def convert_batches(batches: Batches, settings: _native.ClusterSettings) -> Conv
             raise InvalidArgument(f"rank {rank}: {error}") from None
         native_batches.append(native)
         # A batch without tokens decides the type only if no other does.
+        batch_dtype = "bf16" if native[3] is None else identify_rows(native[2:4])[0]
         if not has_tokens:
-            is_fp8, has_tokens = native[3] is not None, native[1] > 0
-        elif native[1] > 0 and is_fp8 != (native[3] is not None):
-            raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
-    return ConvertedBatches(host_batches, devices, native_batches, is_fp8, has_tokens)
+            dtype, has_tokens = batch_dtype, native[1] > 0
+        elif native[1] > 0 and dtype != batch_dtype:
+            raise InvalidArgument(f"rank {rank} has {batch_dtype} rows, but another has {dtype}")
+    return ConvertedBatches(host_batches, devices, native_batches, dtype, has_tokens)

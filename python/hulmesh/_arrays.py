@@ -9,14 +9,21 @@ from numpy.typing import NDArray
 from hulmesh import _native
 from hulmesh._torch_support import get_imported_torch
 from hulmesh.errors import InvalidArgument
-from hulmesh.reference import FP8_BLOCK_SIZE
+from hulmesh.reference import BLOCK_LAYOUTS, FP8_BLOCK_SIZE, identify_rows
 
 Array: TypeAlias = Any  # A NumPy array or a PyTorch tensor; in this module, on the CPU.
-Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
+Rows: TypeAlias = Any  # A BF16 Array, or a pair of quantized values and their scales.
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
 # By the names of the extension types of ml_dtypes, which JAX uses.
 _EXTENSION_BIT_DTYPES = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}
+# The types, besides uint8, that the values and the scales of a pair may have.
+_PAIR_TYPE_NAMES = {
+    "fp8": ("float8_e4m3fn", "float32"),
+    "mxfp8": ("float8_e4m3fn", "float8_e8m0fnu"),
+    "mxfp4": ("float4_e2m1fn_x2", "float8_e8m0fnu"),
+    "nvfp4": ("float4_e2m1fn_x2", "float8_e4m3fn"),
+}
 _MIN_POOLED_BYTES = 128 << 10
 
 
@@ -169,6 +176,44 @@ def _convert_ids(value: Array, name: str) -> NDArray[np.signedinteger[Any]]:
     return ids
 
 
+def _get_type_name(array: Array) -> str:
+    return str(getattr(array, "dtype", None)).removeprefix("torch.")
+
+
+def _view_bytes(array: Array, name: str, type_name: str) -> NDArray[np.uint8]:
+    """Returns the bits of an array of `type_name` or uint8."""
+    array = array if is_tensor(array) else np.asarray(array)
+    if (actual_name := _get_type_name(array)) not in (type_name, "uint8"):
+        raise InvalidArgument(
+            f"{name} has dtype {actual_name}; expected {type_name}, or its bits as uint8"
+        )
+    if is_tensor(array):
+        reject_tangent(array)
+        return convert_to_numpy(array.detach().view(sys.modules["torch"].uint8), name)
+    return np.asarray(array.view(np.uint8))
+
+
+def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, Any]:
+    """The scales' size and shape select the dtype."""
+    dtype, byte_count, scale_count = "fp8", hidden_size, count_scales(hidden_size)
+    # FP8 also takes its scales in a float type of one byte.
+    has_fp8_shape = (*np.shape(values)[1:], *np.shape(scales)[1:]) == (byte_count, scale_count)
+    is_byte_type = getattr(scales, "itemsize", 0) == 1 and np.ndim(values) == np.ndim(scales) == 2
+    if is_byte_type and (_get_type_name(scales) == "uint8" or not has_fp8_shape):
+        values = values if is_tensor(values) else np.asarray(values)
+        dtype, row_size = identify_rows((values, scales))
+        if row_size != hidden_size:
+            raise InvalidArgument(f"x has {row_size} {dtype} values a row; expected {hidden_size}")
+        byte_count, scale_count = values.shape[1], scales.shape[1]
+    value_type, scale_type = _PAIR_TYPE_NAMES[dtype]
+    rows = _check_matrix(_view_bytes(values, "x values", value_type), "x values", None, byte_count)
+    if dtype == "fp8":
+        scales = _convert_floats(scales, "x scales")
+    else:
+        scales = _view_bytes(scales, "x scales", scale_type)
+    return rows, _check_matrix(scales, "x scales", len(rows), scale_count)
+
+
 def convert_batch(
     rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings
 ) -> "_native.Batch":
@@ -188,14 +233,7 @@ def convert_batch(
     is_pair = isinstance(x, (tuple, list)) and len(x) == 2 and np.ndim(x[0]) != 1
     rows: NDArray[Any]
     if is_pair:
-        rows = convert_to_numpy(x[0], "x values")
-        if rows.dtype != np.uint8:
-            raise InvalidArgument(
-                f"x values has dtype {rows.dtype}; expected float8_e4m3fn, or its bits as uint8"
-            )
-        rows = _check_matrix(rows, "x values", None, settings.hidden_size)
-        scales = _convert_floats(x[1], "x scales")
-        scales = _check_matrix(scales, "x scales", len(rows), count_scales(settings.hidden_size))
+        rows, scales = _convert_pair(x[0], x[1], settings.hidden_size)
     else:
         rows, scales = convert_bf16_rows(x, "x", None, settings.hidden_size), None
     token_count, top_k = len(rows), settings.top_k
@@ -205,13 +243,25 @@ def convert_batch(
     return rank, token_count, rows, scales, ids, ids.itemsize, weights
 
 
-def unpack_rows(packed: Any, is_fp8: bool, hidden_size: int, as_tensor: bool) -> Rows:
-    """Converts a buffer of dispatch rows to the form in which their source passed them."""
-    if not is_fp8:
+def unpack_rows(packed: Any, dtype: str, hidden_size: int, as_tensor: bool) -> Rows:
+    """Converts a buffer of dispatch rows to the form in which their source passed them.
+
+    Only E4M3 gets its tensor type, since older versions of PyTorch lack E2M1 and E8M0.
+    """
+    if dtype == "bf16":
         return view_bf16_rows(packed, hidden_size, as_tensor)
-    row_bytes = np.frombuffer(packed, np.uint8).reshape(
-        -1, hidden_size + 4 * count_scales(hidden_size)
+    if dtype == "fp8":
+        value_bytes, scale_bytes = hidden_size, 4 * count_scales(hidden_size)
+    else:
+        value_bytes, scale_bytes = (hidden_size // count for count in BLOCK_LAYOUTS[dtype])
+    row_bytes = np.frombuffer(packed, np.uint8).reshape(-1, value_bytes + scale_bytes)
+    values = _copy_array(row_bytes[:, :value_bytes])
+    scales = row_bytes[:, value_bytes:].copy().view(np.float32 if dtype == "fp8" else np.uint8)
+    if not as_tensor:
+        return values, scales
+    import torch
+
+    return tuple(
+        convert_from_numpy(array, True) if name == "float8_e4m3fn" else torch.from_numpy(array)
+        for array, name in zip((values, scales), _PAIR_TYPE_NAMES[dtype], strict=True)
     )
-    values = _copy_array(row_bytes[:, :hidden_size])
-    scales = row_bytes[:, hidden_size:].copy().view(np.float32)
-    return convert_from_numpy(values, as_tensor), convert_from_numpy(scales, as_tensor)

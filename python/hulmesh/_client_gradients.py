@@ -18,6 +18,7 @@ from hulmesh._row_keys import make_row_keys
 from hulmesh._torch_support import needs_gradient
 from hulmesh.errors import Error, RankLost
 from hulmesh.experts import BatchedExpertFunction
+from hulmesh.reference import identify_rows
 from hulmesh.results import GradientRecorder, RankResult, ReceivedTokens
 from hulmesh.steps import DispatchHandle
 
@@ -204,13 +205,16 @@ def run_experts(
 ) -> torch.Tensor:
     """Returns the weighted term of each received slot, with the bits of `exchange`."""
     rows, slots = (received.topk_idx >= 0).nonzero(as_tuple=True)
-    is_fp8 = isinstance(received.x, tuple)
+    is_pair = isinstance(received.x, tuple)
     if len(rows) == 0:
-        return received.x[0].bfloat16() if is_fp8 else received.x
+        shape = (0, identify_rows(received.x)[1])
+        return (
+            received.topk_weights.new_empty(shape, dtype=torch.bfloat16) if is_pair else received.x
+        )
     experts, order = received.topk_idx[rows, slots].sort(stable=True)
     distinct_experts, row_counts = experts.unique_consecutive(return_counts=True)
     parts = tuple(each.index_select(0, rows[order]) for each in _flatten_pairs([received.x]))
-    inputs = parts if is_fp8 else parts[0]
+    inputs = parts if is_pair else parts[0]
     outputs = function(layer, distinct_experts.tolist(), row_counts.tolist(), inputs)
     if parts[0].requires_grad and not getattr(outputs, "requires_grad", False):
         raise Error("the output of the expert function is not a differentiable tensor")

@@ -37,7 +37,7 @@ def _import_function(name: str) -> Any:
 def serve_batches(function_name: str, hidden_size: str, row_bytes: str, dtype: str) -> None:
     """Returns when the benchmark closes the socket. The arguments come from the command line."""
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    element_count, is_fp8 = int(hidden_size), dtype == "fp8"
+    element_count = int(hidden_size)
     with open(os.dup(0), "rb") as requests, open(os.dup(0), "wb") as replies:
         try:
             function = _import_function(function_name)
@@ -50,7 +50,7 @@ def serve_batches(function_name: str, hidden_size: str, row_bytes: str, dtype: s
             layer, expert, row_count = _REQUEST_HEADER.unpack(header)
             packed = bytearray(requests.read(row_count * int(row_bytes)))
             try:
-                output = function(layer, expert, unpack_rows(packed, is_fp8, element_count, False))
+                output = function(layer, expert, unpack_rows(packed, dtype, element_count, False))
                 rows = convert_bf16_rows(output, "the output", row_count, element_count)
             except Exception as error:
                 if not has_printed_traceback:

@@ -2,11 +2,11 @@ from collections.abc import Callable
 from typing import Any, TypeAlias
 
 Batch: TypeAlias = tuple[int, int, Any, Any, Any, int, Any]
-# layer, timeout, allow_refused, is_fp8, label
-StepOptions: TypeAlias = tuple[int, float | None, bool, bool | None, int]
+# layer, timeout, allow_refused, dtype, label
+StepOptions: TypeAlias = tuple[int, float | None, bool, str | None, int]
 SharedBytes: TypeAlias = memoryview
 ExpertCallback: TypeAlias = (
-    Callable[[int, Any, SharedBytes, bool, int, Callable[[Any], None]], None] | None
+    Callable[[int, Any, SharedBytes, str, int, Callable[[Any], None]], None] | None
 )
 WeightCallback: TypeAlias = Callable[[int, list[list[int]]], object] | None
 
@@ -20,6 +20,7 @@ class ClusterSettings:
     layer_count: int
     window: int
     is_fp8: bool
+    dispatch_dtype: str
     has_client_experts: bool
     row_bytes: int
     scale_count: int
@@ -48,9 +49,7 @@ class PendingStep:
 class DispatchHandle:
     def get_received(
         self,
-    ) -> list[
-        tuple[int, SharedBytes, bool, SharedBytes, SharedBytes, SharedBytes, SharedBytes]
-    ]: ...
+    ) -> list[tuple[int, SharedBytes, str, SharedBytes, SharedBytes, SharedBytes, SharedBytes]]: ...
     def discard(self) -> None: ...
 
 class ClientOptions:

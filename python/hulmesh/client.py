@@ -128,7 +128,7 @@ class Client:
         """Sends each token to its experts and returns the weighted sums of their outputs.
 
         `batches` maps ranks to `(x, topk_idx, topk_weights)`; an omitted rank has no tokens. `x` is
-        [tokens, hidden] BF16 or an FP8 pair `(values, scales)`, and the others are [tokens, top_k].
+        [tokens, hidden] BF16 or a pair `(values, scales)`, and the others are [tokens, top_k].
         Results are tensors if `x` is one or is on a GPU, and are on its device. The step fails
         unless all ranks pass the same `layer` and `label`. Raises StepFailed, OutcomeUnknown, or,
         unless `allow_refused`, TokensRefused. InvalidArgument also fails the step for the group's
@@ -415,7 +415,7 @@ class Client:
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
-        options = (layer, seconds, bool(allow_refused), converted.is_fp8, checked_label)
+        options = (layer, seconds, bool(allow_refused), converted.dtype, checked_label)
         device = next(filter(None, converted.devices.values()), self._worker.device)
         # An omitted rank gets its results where the others do.
         devices = None if device is None else dict.fromkeys(self.ranks, device) | converted.devices

@@ -127,7 +127,7 @@ class Worker:
         layer: int,
         experts: Any,
         packed: Any,
-        is_fp8: bool,
+        dtype: str,
         hidden_size: int,
         store_output: Callable[[Any], None],
     ) -> None:
@@ -141,8 +141,8 @@ class Worker:
                     # Applies the caller's thread count. Until then, matrix products on a new
                     # thread start a thread for each core.
                     torch.get_num_threads()
-            rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
-            row_count = (rows[0] if is_fp8 else rows).shape[0]
+            rows = unpack_rows(packed, dtype, hidden_size, self.as_tensor)
+            row_count = (rows if dtype == "bf16" else rows[0]).shape[0]
             with self._use_stream():
                 output = self._call_function(layer, experts, rows)
                 name = "the output of the expert function"

@@ -1,8 +1,8 @@
 """Network-free NumPy references for the built-in expert and the exact combine.
 
-NumPy has no BF16 or FP8 type, so BF16 values are `uint16` bit patterns and FP8 e4m3fn values are
-`uint8` bit patterns. Every function reads a `uint16` array as BF16. All roundings are to nearest
-even.
+NumPy has no BF16 or FP8 type, so BF16 values are `uint16` bit patterns, and FP8 and FP4 values and
+their one-byte scales are `uint8` bit patterns. Every function reads a `uint16` array as BF16. All
+roundings are to nearest even.
 """
 
 from __future__ import annotations
@@ -16,10 +16,12 @@ from numpy.typing import ArrayLike, NDArray
 
 Bf16Array = NDArray[np.uint16]
 Fp8Rows = tuple[NDArray[np.uint8], NDArray[np.float32]]
-Rows = Bf16Array | Fp8Rows
+Rows = Bf16Array | tuple[NDArray[np.uint8], NDArray[Any]]
 
 CANONICAL_NAN = 0x7FC0
 FP8_BLOCK_SIZE = 128
+# The dtypes whose scale is one byte: the values in a byte, and the values of a scale.
+BLOCK_LAYOUTS = {"mxfp8": (1, 32), "mxfp4": (2, 32), "nvfp4": (2, 16)}
 
 _MAX_FP8_VALUE = np.float32(448)
 _MIN_FP8_BLOCK_MAGNITUDE = np.float32(1e-4)
@@ -78,6 +80,48 @@ def _make_fp8_table() -> NDArray[np.float32]:
 
 
 _FP8_VALUES = _make_fp8_table()
+_FP4_VALUES = np.outer([1.0, -1.0], [0, 0.5, 1, 1.5, 2, 3, 4, 6]).astype(np.float32).ravel()
+_E8M0_VALUES = np.append(2.0 ** np.arange(-127, 128), np.nan).astype(np.float32)
+
+
+def identify_rows(rows: Any) -> tuple[str, int]:
+    """Returns the dispatch dtype and the hidden size of BF16 rows or a pair `(values, scales)`."""
+    if not isinstance(rows, tuple):
+        return "bf16", rows.shape[-1]
+    values, scales = rows
+    if scales.itemsize != 1:
+        return "fp8", values.shape[-1]
+    for name, (values_per_byte, block_size) in BLOCK_LAYOUTS.items():
+        hidden_size = values.shape[-1] * values_per_byte
+        if (*scales.shape[:-1], scales.shape[-1] * block_size) == (*values.shape[:-1], hidden_size):
+            return name, hidden_size
+    raise ValueError(
+        f"values of shape {list(values.shape)} have one-byte scales of shape {list(scales.shape)}; "
+        "expected a scale for each 32 bytes of a row (mxfp8), 16 (mxfp4) or 8 (nvfp4)"
+    )
+
+
+def _decode_pair(rows: Any) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    """Returns the float32 values, before their scaling, and the float32 scales."""
+    dtype, hidden_size = identify_rows((np.asarray(rows[0]), np.asarray(rows[1])))
+    if dtype == "fp8":
+        values, scales = _validate_fp8_rows(rows)
+        return _FP8_VALUES[values], scales
+    values = _require_dtype("values", rows[0], np.uint8)
+    codes = _require_dtype("scales", rows[1], np.uint8)
+    scales = (_FP8_VALUES if dtype == "nvfp4" else _E8M0_VALUES)[codes]
+    if dtype == "mxfp8":
+        return _FP8_VALUES[values], scales
+    halves = np.stack([values & 0xF, values >> 4], axis=-1)
+    return _FP4_VALUES[halves.reshape(*values.shape[:-1], hidden_size)], scales
+
+
+def dequantize_rows(values: NDArray[np.uint8], scales: NDArray[Any]) -> NDArray[np.float32]:
+    """Returns the float32 values of rows of any dtype with scales, without NVFP4's global scale."""
+    numbers, factors = _decode_pair((values, scales))
+    dtype, hidden_size = identify_rows((np.asarray(values), np.asarray(scales)))
+    block_size = FP8_BLOCK_SIZE if dtype == "fp8" else BLOCK_LAYOUTS[dtype][1]
+    return numbers * np.repeat(factors, block_size, axis=-1)[..., :hidden_size]
 
 
 def quantize_fp8(values: ArrayLike) -> Fp8Rows:
@@ -98,8 +142,7 @@ def quantize_fp8(values: ArrayLike) -> Fp8Rows:
 
 def dequantize_fp8(values: NDArray[np.uint8], scales: NDArray[np.float32]) -> NDArray[np.float32]:
     """Returns the float32 values of FP8 rows."""
-    values, scales = _validate_fp8_rows((values, scales))
-    return _FP8_VALUES[values] * _expand_scales(scales, values.shape[-1])
+    return dequantize_rows(*_validate_fp8_rows((values, scales)))
 
 
 def _expand_scales(scales: NDArray[np.float32], hidden_size: int) -> NDArray[np.float32]:
@@ -146,14 +189,14 @@ def _hash_rows(*arrays: NDArray[Any]) -> NDArray[Any]:
 def run_builtin_expert(layer: int, expert: int, rows: Rows) -> Bf16Array:
     """Returns the BF16 rows that a node computes with `--expert-mode builtin`, bit for bit.
 
-    `rows` is BF16 of shape `[..., hidden]`, or a pair `(values, scales)` of FP8 rows.
+    `rows` is BF16 of shape `[..., hidden]`, or a pair `(values, scales)` of quantized rows.
     """
     with np.errstate(over="ignore", invalid="ignore", under="ignore"):
         if isinstance(rows, tuple):
-            values, scales = _validate_fp8_rows(rows)
+            values, scales = _decode_pair(rows)
             hidden_size = values.shape[-1]
-            hashes = _hash_rows(values, scales)
-            magnitudes = _FP8_VALUES[(values & 0x7F).max(axis=-1, keepdims=True)]
+            hashes = _hash_rows(*rows)
+            magnitudes = np.abs(values).max(axis=-1, keepdims=True)
             magnitudes *= np.abs(scales).max(axis=-1, keepdims=True)
         else:
             bits = _require_dtype("rows", rows, np.uint16)
@@ -217,7 +260,7 @@ def run_exchange(
 ) -> Bf16Array:
     """Returns the output that `Client.exchange` must give for one rank's batch."""
     expert_ids = np.asarray(topk_idx)
-    hidden_size = x[0].shape[-1] if isinstance(x, tuple) else x.shape[-1]
+    hidden_size = identify_rows(x)[1]
     outputs = np.zeros((*expert_ids.shape, hidden_size), np.uint16)
     for expert in np.unique(expert_ids[expert_ids != -1]).tolist():
         tokens, slots = np.nonzero(expert_ids == expert)

@@ -160,14 +160,14 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
         self._recorder: Any = None  # The TwoCallRecorder of a dispatch with gradients.
         self._received = {
             rank: ReceivedTokens(
-                x=unpack_rows(rows, is_fp8, settings.hidden_size, as_tensor),
+                x=unpack_rows(rows, row_dtype, settings.hidden_size, as_tensor),
                 # A copy, since the native handle reads the ids again in combine.
                 topk_idx=convert(bytearray(ids), np.int32, settings.top_k),
                 topk_weights=convert(weights, np.float32, settings.top_k),
                 source_ranks=convert(sources, np.int32),
                 token_indexes=convert(tokens, np.int32),
             )
-            for rank, rows, is_fp8, ids, weights, sources, tokens in native.get_received()
+            for rank, rows, row_dtype, ids, weights, sources, tokens in native.get_received()
         }
 
     def __getitem__(self, rank: int) -> ReceivedTokens:

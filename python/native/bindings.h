@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "client/library/group_description.h"
 #include "client/library/memory_pool.h"
 #include "hulmesh/client.h"
 
@@ -25,6 +26,10 @@ using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 
 [[nodiscard]] inline std::optional<std::uint64_t> ConvertStep(std::uint64_t step) {
   return step == kNoStep ? std::nullopt : std::optional(step);
+}
+
+[[nodiscard]] inline const char* GetDtypeName(Dtype dtype) {
+  return GetRowLayout(internal::ConvertDtype(dtype)).name;
 }
 
 [[nodiscard]] inline TicketTuple ConvertTicket(const StepTicket& ticket) {

@@ -12,9 +12,10 @@
 namespace hulmesh::python {
 namespace {
 
-// Takes the layer, the expert or a pair of experts and row counts, the rows, whether they are FP8,
+// Takes the layer, the expert or a pair of experts and row counts, the rows, their dtype,
 // the hidden size, and a function that copies the output and is valid only during the call.
-using ExpertCallback = std::function<void(int, py::object, SharedBytes, bool, int, py::function)>;
+using ExpertCallback =
+    std::function<void(int, py::object, SharedBytes, const char*, int, py::function)>;
 
 // Keeps a thread's Python state between calls, which is costly to create and holds the thread-local
 // variables of the worker's functions.
@@ -90,7 +91,7 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
       output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
     });
     callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
-             batch.dtype == Dtype::kFp8, batch.hidden_size, store_output);
+             GetDtypeName(batch.dtype), batch.hidden_size, store_output);
   };
 }
 

@@ -79,6 +79,9 @@ void BindResults(py::module_& module) {
       .def_readonly("layer_count", &ClusterSettings::layer_count)
       .def_readonly("window", &ClusterSettings::window)
       .def_readonly("is_fp8", &ClusterSettings::is_fp8)
+      .def_property_readonly(
+          "dispatch_dtype",
+          [](const ClusterSettings& settings) { return GetDtypeName(settings.default_dtype); })
       .def_readonly("has_client_experts", &ClusterSettings::has_client_experts)
       .def_readonly("row_bytes", &ClusterSettings::row_bytes)
       .def_readonly("scale_count", &ClusterSettings::scale_count)

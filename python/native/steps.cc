@@ -6,6 +6,7 @@
 #include "bindings.h"
 #include "buffers.h"
 #include "gil.h"
+#include "topology/cluster_config.h"
 
 namespace hulmesh::python {
 namespace {
@@ -13,8 +14,8 @@ namespace {
 // rank, token_count, rows, scales, expert ids, bytes per expert id, weights
 using BatchTuple =
     std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
-// layer, timeout, allow_refused, is_fp8, label
-using OptionsTuple = std::tuple<int, Seconds, bool, std::optional<bool>, std::uint64_t>;
+// layer, timeout, allow_refused, dtype, label
+using OptionsTuple = std::tuple<int, Seconds, bool, std::optional<std::string>, std::uint64_t>;
 using TermsList = std::vector<std::pair<int, py::object>>;
 
 struct Pending {
@@ -63,15 +64,16 @@ struct Dispatched {
 };
 
 StepOptions ConvertOptions(const OptionsTuple& options) {
-  const auto& [layer, timeout, allow_refused, is_fp8, label] = options;
+  const auto& [layer, timeout, allow_refused, dtype, label] = options;
   return {.layer = layer,
           .timeout = ConvertTimeout(timeout),
           .allow_refused = allow_refused,
-          .dtype = is_fp8 ? std::optional(*is_fp8 ? Dtype::kFp8 : Dtype::kBf16) : std::nullopt,
+          .dtype = dtype ? std::optional(internal::ConvertDtype(ParseDispatchDtype(*dtype)))
+                         : std::nullopt,
           .label = label};
 }
 
-std::vector<TokenBatch> BorrowBatches(const std::vector<BatchTuple>& tuples,
+std::vector<TokenBatch> BorrowBatches(const std::vector<BatchTuple>& tuples, bool is_fp8,
                                       BorrowedBuffers& buffers) {
   std::vector<TokenBatch> batches;
   batches.reserve(tuples.size());
@@ -79,11 +81,16 @@ std::vector<TokenBatch> BorrowBatches(const std::vector<BatchTuple>& tuples,
     batches.push_back({.rank = rank,
                        .token_count = token_count,
                        .rows = buffers.Borrow<std::byte>(rows),
-                       .scales = buffers.Borrow<float>(scales),
                        .expert_ids = id_bytes == 2   ? ExpertIdSpan(buffers.Borrow<int16_t>(ids))
                                      : id_bytes == 4 ? ExpertIdSpan(buffers.Borrow<int32_t>(ids))
                                                      : ExpertIdSpan(buffers.Borrow<int64_t>(ids)),
                        .weights = buffers.Borrow<float>(weights)});
+    if (token_count == 0) continue;  // Its dtype may differ.
+    if (is_fp8) {
+      batches.back().scales = buffers.Borrow<float>(scales);
+    } else {
+      batches.back().scale_codes = buffers.Borrow<std::uint8_t>(scales);
+    }
   }
   return batches;
 }
@@ -95,6 +102,7 @@ std::shared_ptr<void> CopyBatches(std::vector<TokenBatch>& batches, internal::Me
     for (TokenBatch& batch : batches) {
       visit(batch.rows);
       visit(batch.scales);
+      visit(batch.scale_codes);
       std::visit(visit, batch.expert_ids);
       visit(batch.weights);
     }
@@ -119,7 +127,7 @@ std::shared_ptr<void> CopyBatches(std::vector<TokenBatch>& batches, internal::Me
 std::vector<TokenBatch> BorrowOrReject(Client& client, const std::vector<BatchTuple>& tuples,
                                        const OptionsTuple& options, BorrowedBuffers& buffers) {
   try {
-    return BorrowBatches(tuples, buffers);
+    return BorrowBatches(tuples, ConvertOptions(options).dtype == Dtype::kFp8, buffers);
   } catch (const std::exception& error) {
     const std::string reason = error.what();
     CallWithoutGil([&] { client.RejectStep(reason, ConvertOptions(options)); });
@@ -183,7 +191,7 @@ py::list ListReceived(const Dispatched& dispatched) {
   const auto owner = dispatched.handle.ShareReceived();
   for (const ReceivedTokens& tokens : *owner) {
     ranks.append(py::make_tuple(
-        tokens.rank, ShareBytes(owner, tokens.rows), tokens.dtype == Dtype::kFp8,
+        tokens.rank, ShareBytes(owner, tokens.rows), GetDtypeName(tokens.dtype),
         ShareBytes(owner, tokens.expert_ids), ShareBytes(owner, tokens.weights),
         ShareBytes(owner, tokens.source_ranks), ShareBytes(owner, tokens.token_indexes)));
   }

@@ -62,15 +62,42 @@ using ByteView = std::span<const std::uint8_t>;
 // The ports from a source to each of its backup holders.
 using BackupPaths = std::array<std::vector<Port>, kMaxCopyCount - 1>;
 
-enum class DispatchDtype : std::uint8_t { kBf16, kFp8 };
+enum class DispatchDtype : std::uint8_t { kBf16, kFp8, kMxfp8, kMxfp4, kNvfp4, kLast = kNvfp4 };
 inline constexpr int kFp8BlockSize = 128;
 
-// A dispatched row is `hidden_size` BF16 values, or `hidden_size` FP8 e4m3fn values followed by one
-// float32 scale per kFp8BlockSize values (the last block may be shorter). Rows may be unaligned.
+// A dispatched row is its values, and then a scale for each block of them. Rows may be unaligned.
+// The public Dtype describes the element types.
+struct RowLayout {
+  const char* name;
+  int value_bits;
+  int block_size;  // 0 without scales.
+  int scale_bytes;
+
+  [[nodiscard]] constexpr std::size_t GetValueBytes(std::size_t hidden_size) const {
+    return (hidden_size * value_bits + 7) / 8;
+  }
+  [[nodiscard]] constexpr std::size_t GetScaleCount(std::size_t hidden_size) const {
+    return block_size == 0 ? 0 : (hidden_size + block_size - 1) / block_size;
+  }
+  // Only FP8 may have a shorter last block.
+  [[nodiscard]] constexpr bool SupportsSize(int hidden_size) const {
+    return scale_bytes != 1 || hidden_size % block_size == 0;
+  }
+};
+
+inline constexpr std::array<RowLayout, 5> kRowLayouts{{{"bf16", 16, 0, 0},
+                                                       {"fp8", 8, kFp8BlockSize, 4},
+                                                       {"mxfp8", 8, 32, 1},
+                                                       {"mxfp4", 4, 32, 1},
+                                                       {"nvfp4", 4, 16, 1}}};
+
+constexpr const RowLayout& GetRowLayout(DispatchDtype dtype) {
+  return kRowLayouts.at(static_cast<std::size_t>(dtype));
+}
+
 constexpr std::size_t GetDispatchRowBytes(DispatchDtype dtype, std::size_t hidden_size) {
-  return dtype == DispatchDtype::kBf16
-             ? 2 * hidden_size
-             : hidden_size + 4 * ((hidden_size + kFp8BlockSize - 1) / kFp8BlockSize);
+  const RowLayout& layout = GetRowLayout(dtype);
+  return layout.GetValueBytes(hidden_size) + layout.scale_bytes * layout.GetScaleCount(hidden_size);
 }
 
 constexpr LinkId MakeLinkId(int machine, int port) {

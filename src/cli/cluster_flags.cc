@@ -70,7 +70,8 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           AssignTo(&Config::hidden_size));
   AddFlag(command, "--layers", defaults.layer_count, "Layers, each with its own link weights",
           AssignTo(&Config::layer_count));
-  AddFlag(command, "--dispatch-dtype", string(FormatDispatchDtype(default_dtype)), "bf16 or fp8",
+  AddFlag(command, "--dispatch-dtype", string(FormatDispatchDtype(default_dtype)),
+          "bf16, fp8, mxfp8, mxfp4 (also fp4) or nvfp4",
           ParseInto(&Config::dispatch_dtype, ParseDispatchDtype));
   AddFlag(command, "--link-rate", FormatLinkRate(defaults.link_bytes_per_second),
           "Rate of each direction of a link, such as 1Gbit, or unlimited",

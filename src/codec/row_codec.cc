@@ -3,11 +3,14 @@
 #include "codec/segment_codec.h"
 
 // A row is its segments, and then its other bytes as they are: the values beyond the last multiple
-// of kSegmentAlignment, and the scales of an FP8 row.
+// of kSegmentAlignment, and the scales.
 namespace hulmesh {
 namespace {
 
-int GetEncodedValueCount(int hidden_size) { return hidden_size - hidden_size % kSegmentAlignment; }
+// The exponent of a 4-bit value has nothing to save.
+int GetEncodedValueCount(DispatchDtype dtype, int hidden_size) {
+  return GetRowLayout(dtype).value_bits == 4 ? 0 : hidden_size - hidden_size % kSegmentAlignment;
+}
 
 void GrowBuffer(Bytes& buffer, std::size_t size) {
   if (buffer.size() < size) buffer.resize(size);
@@ -21,7 +24,7 @@ ByteView EncodeRow(DispatchDtype dtype, int hidden_size, ByteView row, Bytes& bu
   GrowBuffer(buffer, row.size() + kMaxSegmentBytes);
   std::uint8_t* end = buffer.data();
   ByteView remainder = row;
-  for (int remaining_count = GetEncodedValueCount(hidden_size); remaining_count > 0;) {
+  for (int remaining_count = GetEncodedValueCount(dtype, hidden_size); remaining_count > 0;) {
     const int count = std::min(remaining_count, kMaxSegmentSize);
     end = EncodeSegment(dtype, remainder.data(), count, end);
     if (end >= buffer.data() + row.size()) return row;
@@ -37,7 +40,7 @@ ByteView DecodeRow(DispatchDtype dtype, int hidden_size, ByteView encoded, Bytes
   if (encoded.size() == row_bytes) return encoded;
   GrowBuffer(buffer, row_bytes);
   std::size_t offset = 0;
-  for (int remaining_count = GetEncodedValueCount(hidden_size); remaining_count > 0;) {
+  for (int remaining_count = GetEncodedValueCount(dtype, hidden_size); remaining_count > 0;) {
     const int count = std::min(remaining_count, kMaxSegmentSize);
     encoded = DecodeSegment(dtype, encoded, count, &buffer[offset]);
     offset += static_cast<std::size_t>(count) * GetValueBytes(dtype);
@@ -52,7 +55,7 @@ ByteView DecodeRow(DispatchDtype dtype, int hidden_size, ByteView encoded, Bytes
 double EstimateEncodedRowBytes(DispatchDtype dtype, int hidden_size) {
   const double saved_bits = dtype == DispatchDtype::kBf16 ? 16 - 10.70 : 8 - 6.80;
   return static_cast<double>(GetDispatchRowBytes(dtype, hidden_size)) -
-         saved_bits / 8 * GetEncodedValueCount(hidden_size);
+         saved_bits / 8 * GetEncodedValueCount(dtype, hidden_size);
 }
 
 }  // namespace hulmesh

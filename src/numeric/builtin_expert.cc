@@ -56,10 +56,10 @@ std::uint32_t HashRow(ByteView row) {
   return std::accumulate(lanes.begin(), lanes.end(), std::uint32_t{0});
 }
 
-// Returns the largest magnitude among sign-magnitude values of type `Bits`. NaN is the largest.
-template <typename Bits>
+// Returns the largest magnitude among values of type `Bits`, by default with a sign. NaN is the
+// largest.
+template <typename Bits, Bits kMagnitudeMask = std::numeric_limits<Bits>::max() / 2>
 Bits FindLargestMagnitudeBits(ByteView bytes) {
-  constexpr Bits kMagnitudeMask = std::numeric_limits<Bits>::max() / 2;
   const hn::ScalableTag<Bits> tag;
   const std::size_t vector_bytes = sizeof(Bits) * hn::Lanes(tag);
   auto largest = hn::Zero(tag);
@@ -76,13 +76,23 @@ Bits FindLargestMagnitudeBits(ByteView bytes) {
   return result;
 }
 
-// For FP8, returns the largest code times the largest scale.
+// With scales, returns the largest code times the largest scale.
 float FindLargestMagnitude(DispatchDtype dtype, ByteView row, int hidden_size) {
   if (dtype == DispatchDtype::kBf16) {
     return ConvertBf16ToFloat(FindLargestMagnitudeBits<std::uint16_t>(row));
   }
-  return ConvertFp8ToFloat(FindLargestMagnitudeBits<std::uint8_t>(row.first(hidden_size))) *
-         std::bit_cast<float>(FindLargestMagnitudeBits<std::uint32_t>(row.subspan(hidden_size)));
+  const ByteView values = row.first(GetRowLayout(dtype).GetValueBytes(hidden_size));
+  const ByteView scales = row.subspan(values.size());
+  const float value = GetRowLayout(dtype).value_bits == 8
+                          ? ConvertFp8ToFloat(FindLargestMagnitudeBits<std::uint8_t>(values))
+                          : kFp4Magnitudes[std::max<int>(
+                                FindLargestMagnitudeBits<std::uint8_t, 0x07>(values),
+                                FindLargestMagnitudeBits<std::uint8_t, 0x70>(values) >> 4)];
+  if (dtype == DispatchDtype::kFp8)
+    return value * std::bit_cast<float>(FindLargestMagnitudeBits<std::uint32_t>(scales));
+  return value * (dtype == DispatchDtype::kNvfp4
+                      ? ConvertFp8ToFloat(FindLargestMagnitudeBits<std::uint8_t>(scales))
+                      : ConvertE8m0ToFloat(FindLargestMagnitudeBits<std::uint8_t, 0xFF>(scales)));
 }
 
 // Adds four uniform values. The result is in (-2^31, 2^31) with standard deviation 0.29 * 2^31. Its

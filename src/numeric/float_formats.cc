@@ -5,17 +5,28 @@ namespace {
 
 constexpr float kMinBlockMagnitude = 1e-4F;
 
-// Writes one FP8 code per value and returns the scale.
-float QuantizeFp8Block(std::span<const float> values, std::uint8_t* codes) {
-  float largest_magnitude = kMinBlockMagnitude;
+// Writes the scale of a block and returns its value.
+float WriteScale(DispatchDtype dtype, std::span<const float> values, std::uint8_t* output) {
+  float largest_magnitude = 0;
+  bool is_finite = true;
   for (const float value : values) {
+    is_finite &= std::isfinite(value);
     if (std::isfinite(value)) largest_magnitude = std::max(largest_magnitude, std::fabs(value));
   }
-  const float scale = largest_magnitude / kMaxFp8Value;
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    codes[index] = RoundFloatToFp8(values[index] / scale);
+  if (dtype == DispatchDtype::kFp8) {
+    const float scale = std::max(largest_magnitude, kMinBlockMagnitude) / kMaxFp8Value;
+    StoreUnaligned(output, scale);
+    return scale;
   }
-  return scale;
+  if (dtype == DispatchDtype::kNvfp4) {
+    *output = RoundFloatToFp8(is_finite ? largest_magnitude / kFp4Magnitudes.back() : NAN);
+    return ConvertFp8ToFloat(*output);
+  }
+  // The largest value gets the highest exponent of the element type.
+  const bool is_fp4 = dtype == DispatchDtype::kMxfp4;
+  const int exponent = std::bit_cast<std::int32_t>(largest_magnitude) >> 23;
+  *output = is_fp4 && !is_finite ? 0xFF : std::max(exponent - (is_fp4 ? 2 : 8), 0);
+  return ConvertE8m0ToFloat(*output);
 }
 
 }  // namespace
@@ -27,11 +38,21 @@ void EncodeDispatchRow(DispatchDtype dtype, std::span<const float> values, std::
     }
     return;
   }
-  std::uint8_t* scales = row + values.size();
-  for (std::size_t begin = 0; begin < values.size(); begin += kFp8BlockSize) {
-    const std::size_t count = std::min<std::size_t>(kFp8BlockSize, values.size() - begin);
-    StoreUnaligned(scales, QuantizeFp8Block(values.subspan(begin, count), row + begin));
-    scales += sizeof(float);
+  const RowLayout& layout = GetRowLayout(dtype);
+  std::uint8_t* scales = row + layout.GetValueBytes(values.size());
+  for (std::size_t index = 0; index < values.size(); scales += layout.scale_bytes) {
+    const auto block =
+        values.subspan(index, std::min<std::size_t>(layout.block_size, values.size() - index));
+    const float scale = WriteScale(dtype, block, scales);
+    for (const float value : block) {
+      if (layout.value_bits == 8) {
+        row[index] = RoundFloatToFp8(value / scale);
+      } else {
+        const std::uint8_t code = scale > 0 ? RoundFloatToFp4(value / scale) : 0;
+        row[index / 2] = index % 2 == 0 ? code : row[index / 2] | code << 4U;
+      }
+      ++index;
+    }
   }
 }
 

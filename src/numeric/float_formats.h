@@ -8,7 +8,8 @@
 
 #include "base/types.h"
 
-// Conversions of single BF16 and FP8 e4m3fn values. All roundings are to nearest even.
+// Conversions of single BF16, FP8 e4m3fn, FP4 E2M1 and E8M0 values. All roundings are to nearest
+// even.
 namespace hulmesh {
 
 inline constexpr std::uint16_t kCanonicalNan = 0x7FC0;
@@ -45,8 +46,26 @@ inline constexpr float kMaxFp8Value = 448.0F;
   return static_cast<std::uint8_t>(code | (std::signbit(value) ? 0x80U : 0U));
 }
 
-// Writes `values` as a dispatched row of GetDispatchRowBytes(dtype, values.size()) bytes. The scale
-// of an FP8 block is max(its largest finite magnitude, 1e-4) / kMaxFp8Value.
+// E2M1 has a sign in bit 3, and neither an infinity nor a NaN.
+inline constexpr std::array<float, 8> kFp4Magnitudes{0, 0.5F, 1, 1.5F, 2, 3, 4, 6};
+
+// Saturates.
+[[nodiscard]] inline std::uint8_t RoundFloatToFp4(float value) {
+  unsigned code = 0;
+  for (; code + 1 < kFp4Magnitudes.size(); ++code) {
+    const float tie = (kFp4Magnitudes[code] + kFp4Magnitudes[code + 1]) / 2;
+    if (std::fabs(value) < tie || (std::fabs(value) == tie && code % 2 == 0)) break;
+  }
+  return code | (std::signbit(value) ? 8U : 0U);
+}
+
+[[nodiscard]] inline float ConvertE8m0ToFloat(std::uint8_t bits) {
+  return bits == 0xFF ? std::numeric_limits<float>::quiet_NaN() : std::ldexp(1.0F, bits - 127);
+}
+
+// Writes `values` as a dispatched row of GetDispatchRowBytes(dtype, values.size()) bytes. A scale
+// follows from its block's largest finite magnitude. A block of 4-bit values that are not all
+// finite gets the scale NaN. The global scale of NVFP4 is 1.
 void EncodeDispatchRow(DispatchDtype dtype, std::span<const float> values, std::uint8_t* row);
 
 }  // namespace hulmesh

@@ -32,5 +32,13 @@ TEST(FloatFormatsTest, RoundsToNearestEvenFp8AndSaturates) {
   EXPECT_TRUE(std::isnan(ConvertFp8ToFloat(RoundFloatToFp8(INFINITY))));
 }
 
+TEST(FloatFormatsTest, RoundsToNearestEvenFp4AndSaturates) {
+  const auto convert = [](unsigned code) {
+    return (code < 8 ? 1.0F : -1.0F) * kFp4Magnitudes[code % 8];
+  };
+  ExpectRoundingToNearestEven(7, convert, RoundFloatToFp4);
+  EXPECT_EQ(RoundFloatToFp4(-100), 0xF);
+}
+
 }  // namespace
 }  // namespace hulmesh

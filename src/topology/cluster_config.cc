@@ -14,7 +14,11 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kPolicyNames = {"adaptive", "static_tree", "ecmp",
                                                           "dimension_order"};
-constexpr std::array<std::string_view, 2> kDtypeNames = {"bf16", "fp8"};
+constexpr auto kDtypeNames = [] {
+  std::array<std::string_view, kRowLayouts.size()> names;
+  std::ranges::transform(kRowLayouts, names.begin(), &RowLayout::name);
+  return names;
+}();
 constexpr std::array<std::string_view, 2> kExpertModeNames = {"builtin", "client"};
 constexpr int kMaxRetainedStepCount = 65536;
 constexpr int kFormatVersion = 2;
@@ -117,6 +121,10 @@ void ValidateClusterConfig(const ClusterConfig& config) {
   ValidateRange("--experts", config.expert_count, 1, kMaxExpertCount);
   ValidateRange("--top-k", config.top_k, 1, kMaxTopK);
   ValidateRange("--hidden", config.hidden_size, 1, kMaxHiddenSize);
+  const RowLayout& layout = GetRowLayout(config.dispatch_dtype);
+  Require(layout.SupportsSize(config.hidden_size),
+          "--dispatch-dtype={} needs a multiple of {} values, but --hidden={}", layout.name,
+          layout.block_size, config.hidden_size);
   ValidateRange("--layers", config.layer_count, 1, kMaxLayerCount);
   ValidateRange("--window", config.GetWindow(), 1, kMaxWindow);
   ValidateRange("--copies", config.copy_count, 1, kMaxCopyCount);
@@ -260,7 +268,8 @@ std::string_view FormatPolicy(Policy policy) {
 }
 
 DispatchDtype ParseDispatchDtype(std::string_view text) {
-  return ParseChoice<DispatchDtype>("--dispatch-dtype", text, kDtypeNames);
+  return ParseChoice<DispatchDtype>("--dispatch-dtype", text == "fp4" ? "mxfp4" : text,
+                                    kDtypeNames);
 }
 
 std::string_view FormatDispatchDtype(DispatchDtype dtype) {

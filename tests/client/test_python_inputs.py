@@ -281,7 +281,9 @@ def test_each_call_has_its_own_dtype(default_dtype):
         inputs = [{0: bf16_batch}, {0: fp8_batch, 1: tuple(each[:0] for each in bf16_batch)}] * 2
         for step, batches in [(client.submit(batches), batches) for batches in inputs]:
             assert_results_equal(step.result(), batches)
-        with pytest.raises(hulmesh.InvalidArgument, match="some ranks have FP8"):
+        with pytest.raises(
+            hulmesh.InvalidArgument, match="rank 1 has fp8 rows, but another has bf16"
+        ):
             client.exchange({0: bf16_batch, 1: fp8_batch})
 
 

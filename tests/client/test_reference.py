@@ -34,6 +34,44 @@ def test_quantization_and_builtin_expert_match_cpp_bits(hulmesh_path, dtype, hid
     np.testing.assert_array_equal(np.frombuffer(output, np.uint8).reshape(expected.shape), expected)
 
 
+def run_expert_filter(hulmesh_path, dtype, values):
+    """Returns the pair that the C++ quantizer gives for `values`, and the C++ expert's output."""
+    hidden_size = values.shape[1]
+    command = [Path(hulmesh_path).with_name("expert_filter"), dtype, str(hidden_size), "57", "200"]
+    output = subprocess.run(command, input=values.tobytes(), capture_output=True, check=True).stdout
+    ends = np.cumsum([hidden_size // count for count in reference.BLOCK_LAYOUTS[dtype]])
+    codes, scales, bits = np.split(
+        np.frombuffer(output, np.uint8).reshape(len(values), -1), ends, 1
+    )
+    return (codes, scales), bits.copy().view(np.uint16)
+
+
+@pytest.mark.parametrize("dtype", reference.BLOCK_LAYOUTS)
+@pytest.mark.parametrize("hidden_size", [32, 2880])
+def test_block_scaled_rows_match_cpp_bits(hulmesh_path, dtype, hidden_size):
+    rows, expected = run_expert_filter(hulmesh_path, dtype, make_rows(hidden_size))
+    assert reference.identify_rows(rows) == (dtype, hidden_size)
+    np.testing.assert_array_equal(reference.run_builtin_expert(57, 200, rows), expected)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "first_bytes", "scale_codes"),
+    [
+        ("mxfp8", [0x78, 0xE8], [123]),
+        ("mxfp4", [0xA6, 0x05], [129]),
+        ("nvfp4", [0xB7, 0x06], [0x43, 0]),
+    ],
+)
+def test_block_scaled_rows_have_the_published_layout(hulmesh_path, dtype, first_bytes, scale_codes):
+    """The bytes follow from the formats' definitions: NVFP4's scale of 16 / 6 rounds to 2.75."""
+    values = np.zeros((1, 32), np.float32)
+    values[0, :3] = 16, -4, 12
+    (codes, scales), _ = run_expert_filter(hulmesh_path, dtype, values)
+    assert (codes[0, :2].tolist(), scales[0].tolist()) == (first_bytes, scale_codes)
+    expected = [16.5, -4.125, 11] if dtype == "nvfp4" else [16, -4, 12]
+    assert reference.dequantize_rows(codes, scales)[0].tolist() == expected + [0] * 29
+
+
 def test_builtin_expert_accepts_empty_single_and_strided_rows():
     rows = reference.round_to_bf16(make_rows(9))
     expected = reference.run_builtin_expert(1, 2, rows)

@@ -263,3 +263,20 @@ def test_pipelined_passes_are_timed_and_verified(run_report, flags):
     summary = report["summary"]
     assert len(report["steps"]) == 100 and len(summary["pass_seconds"]) == 3
     assert summary["step_seconds_p50"] < summary["pass_seconds_p50"] <= summary["pass_seconds_p99"]
+
+
+@pytest.mark.parametrize("dtype", ["mxfp8", "fp4", "nvfp4"])
+def test_torus_and_switch_carry_block_scaled_rows(run_report, dtype):
+    flags = (*SMALL, "--torus", "2x2x2", "--dispatch-dtype", dtype)
+    assert_all_verified(run_report("bench", *flags, "--expert-mode", "client"))
+    assert_all_verified(run_report("simulate", *flags))
+    step, bf16_step = (
+        run_report("plan", *flags[:-1], name)["steps"][0] for name in (dtype, "bf16")
+    )
+    assert step["mean_link_bytes"] < bf16_step["mean_link_bytes"]
+    assert step["switch_link_bytes"] < bf16_step["switch_link_bytes"]
+
+
+def test_partial_block_of_one_byte_scales_is_refused(run_hulmesh):
+    process = run_hulmesh("plan", "--dispatch-dtype", "nvfp4", "--hidden", 40, check=False)
+    assert process.returncode == 1 and "needs a multiple of 16 values" in process.stderr

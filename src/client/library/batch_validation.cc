@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/types.h"
+#include "client/library/group_description.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -33,13 +34,21 @@ void ValidateBatch(const ClusterSettings& settings, Dtype dtype, const TokenBatc
   Require(batch.token_count <= settings.max_token_count,
           "rank {}: token_count={} exceeds the limit of {} tokens per rank and step", batch.rank,
           batch.token_count, settings.max_token_count);
-  if (batch.scales.empty()) {
-    ValidateSize(batch, "rows", batch.rows.size(), "bytes", settings.GetRowBytes(dtype));
+  const RowLayout& layout = GetRowLayout(ConvertDtype(dtype));
+  Require(layout.SupportsSize(settings.hidden_size),
+          "dtype {} needs a multiple of {} values, but hidden_size={}", layout.name,
+          layout.block_size, settings.hidden_size);
+  Require(batch.scales.empty() || dtype == Dtype::kFp8,
+          "rank {}: scales are given, but the dtype of the call is {}", batch.rank, layout.name);
+  Require(batch.scale_codes.empty() || layout.scale_bytes == 1,
+          "rank {}: scale_codes are given, but the dtype of the call is {}", batch.rank,
+          layout.name);
+  if (const std::size_t scale_count = batch.scales.size() + batch.scale_codes.size()) {
+    ValidateSize(batch, "rows", batch.rows.size(), "bytes",
+                 layout.GetValueBytes(settings.hidden_size));
+    ValidateSize(batch, "scales", scale_count, "elements", settings.GetScaleCount(dtype));
   } else {
-    Require(dtype == Dtype::kFp8, "rank {}: scales are given, but the dtype of the call is bf16",
-            batch.rank);
-    ValidateSize(batch, "rows", batch.rows.size(), "bytes", settings.hidden_size);
-    ValidateSize(batch, "scales", batch.scales.size(), "elements", settings.GetScaleCount(dtype));
+    ValidateSize(batch, "rows", batch.rows.size(), "bytes", settings.GetRowBytes(dtype));
   }
   ValidateSize(batch, "weights", batch.weights.size(), "elements", settings.top_k);
   if (!batch.output.empty()) {
@@ -68,6 +77,7 @@ void ValidateOutputMemory(std::span<const TokenBatch> batches) {
     };
     add_region(batch.rows, "rows", false);
     add_region(batch.scales, "scales", false);
+    add_region(batch.scale_codes, "scale_codes", false);
     add_region(batch.output, "output", true);
   }
   std::ranges::sort(regions, {}, &Region::begin);

@@ -43,7 +43,7 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
     const TokenBatch& batch = ordered[index];
     RankStep& rank = rank_steps[index];
     rank.rows = ViewElements(batch.rows);
-    rank.scales = ViewElements(batch.scales);
+    rank.scales = batch.scales.empty() ? batch.scale_codes : ViewElements(batch.scales);
     std::visit([&](auto ids) { rank.expert_ids.assign(ids.begin(), ids.end()); }, batch.expert_ids);
     rank.weights.assign(batch.weights.begin(), batch.weights.end());
     if (batch.output.empty()) {

@@ -58,8 +58,8 @@ std::vector<std::uint32_t> ExpertRequests::GroupRows(const ClusterSettings& sett
   thread_local std::vector<std::uint64_t> keys;
   keys.clear();
   for (const Slot& slot : slots_) {
-    const std::uint64_t group_key = (std::uint64_t{slot.layer} << 17U) |
-                                    (slot.dtype == DispatchDtype::kFp8 ? 1U << 16U : 0U) |
+    const std::uint64_t group_key = (std::uint64_t{slot.layer} << 19U) |
+                                    (static_cast<unsigned>(slot.dtype) << 16U) |
                                     static_cast<std::uint16_t>(slot.expert);
     keys.push_back((group_key << kIndexBits) | keys.size());
   }

@@ -17,7 +17,7 @@ std::size_t ClusterSettings::GetRowBytes(Dtype dtype) const {
 }
 
 int ClusterSettings::GetScaleCount(Dtype dtype) const {
-  return dtype == Dtype::kFp8 ? (hidden_size + kFp8BlockSize - 1) / kFp8BlockSize : 0;
+  return static_cast<int>(GetRowLayout(internal::ConvertDtype(dtype)).GetScaleCount(hidden_size));
 }
 
 namespace internal {
@@ -33,7 +33,8 @@ ClusterSettings GetSettings(const ClusterConfig& config) {
                            .is_fp8 = config.dispatch_dtype == DispatchDtype::kFp8,
                            .has_client_experts = config.expert_mode == ExpertMode::kClient,
                            .row_bytes = config.GetDispatchRowBytes(),
-                           .max_token_count = kMaxBatchTokenCount};
+                           .max_token_count = kMaxBatchTokenCount,
+                           .default_dtype = ConvertDtype(config.dispatch_dtype)};
   settings.scale_count = settings.GetScaleCount(settings.GetDefaultDtype());
   return settings;
 }

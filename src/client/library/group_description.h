@@ -20,11 +20,11 @@ struct GroupDescription {
 [[nodiscard]] GroupDescription DescribeGroup(const StateDirectory& state_directory,
                                              const ClientOptions& options);
 
-[[nodiscard]] inline Dtype ConvertDtype(DispatchDtype dtype) {
-  return dtype == DispatchDtype::kFp8 ? Dtype::kFp8 : Dtype::kBf16;
-}
+// Both types have the same enumerators.
+static_assert(static_cast<int>(Dtype::kNvfp4) == static_cast<int>(DispatchDtype::kLast));
+[[nodiscard]] inline Dtype ConvertDtype(DispatchDtype dtype) { return static_cast<Dtype>(dtype); }
 [[nodiscard]] inline DispatchDtype ConvertDtype(Dtype dtype) {
-  return dtype == Dtype::kFp8 ? DispatchDtype::kFp8 : DispatchDtype::kBf16;
+  return static_cast<DispatchDtype>(dtype);
 }
 
 }  // namespace hulmesh::internal

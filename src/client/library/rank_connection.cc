@@ -296,10 +296,16 @@ std::size_t RankConnection::GetRowBytes(const ClientStep& step) const {
   return group_.settings.GetRowBytes(ConvertDtype(step.description.dtype));
 }
 
+std::size_t RankConnection::GetInputRowBytes(const ClientStep& step) const {
+  return step.rank_steps[index_].scales.empty()
+             ? GetRowBytes(step)
+             : GetRowLayout(step.description.dtype).GetValueBytes(group_.settings.hidden_size);
+}
+
 void RankConnection::QueueRows(const AttachedStep& upload) {
   RankStep& rank = upload.step->rank_steps[index_];
   const std::size_t row_bytes = GetRowBytes(*upload.step);
-  const std::size_t value_bytes = rank.scales.empty() ? row_bytes : group_.settings.hidden_size;
+  const std::size_t value_bytes = GetInputRowBytes(*upload.step);
   const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
                                            rank.rows.size() / value_bytes + rank.padding_row_count);
   stream_->Append(EncodeMessageHead(TokenRows{.index = upload.index}, token_count * row_bytes));
@@ -325,8 +331,7 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
 void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
   stream_.value().CopyBorrowedBytes();
   RankStep& rank = step.rank_steps[index_];
-  rank.padding_row_count +=
-      rank.rows.size() / (rank.scales.empty() ? GetRowBytes(step) : group_.settings.hidden_size);
+  rank.padding_row_count += rank.rows.size() / GetInputRowBytes(step);
   rank.rows = rank.scales = {};
 }
 

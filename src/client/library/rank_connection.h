@@ -103,6 +103,8 @@ class RankConnection {
   // For a rank that has all of its results, so that the node does not read its other rows.
   void ReplaceUnsentRowsWithZeros(ClientStep& step);
   [[nodiscard]] std::size_t GetRowBytes(const ClientStep& step) const;
+  // Of a row in RankStep::rows, which lacks its scales if those are separate.
+  [[nodiscard]] std::size_t GetInputRowBytes(const ClientStep& step) const;
   void CloseSocket();
   void Write();
   void QueueRows(const AttachedStep& upload);

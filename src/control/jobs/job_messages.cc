@@ -15,11 +15,12 @@ std::optional<Failure> FindMismatch(const CallShape& left, const CallShape& righ
   const bool has_other_label = left.label != right.label;
   if (left.layer == right.layer && left.is_two_call == right.is_two_call && !has_other_label) {
     if (!left.dtype || !right.dtype || left.dtype == right.dtype) return std::nullopt;
-    const bool is_left_fp8 = left.dtype == DispatchDtype::kFp8;
+    const auto [first, second] =
+        std::minmax(left, right, [](auto& one, auto& other) { return one.dtype < other.dtype; });
     return Failure{
         FailureCode::kMismatch,
-        fmt::format("rank {} called dispatch with dtype=bf16, but rank {} with dtype=fp8",
-                    (is_left_fp8 ? right : left).rank, (is_left_fp8 ? left : right).rank),
+        fmt::format("rank {} called dispatch with dtype={}, but rank {} with dtype={}", first.rank,
+                    GetRowLayout(*first.dtype).name, second.rank, GetRowLayout(*second.dtype).name),
         left.label};
   }
   return Failure{FailureCode::kMismatch,

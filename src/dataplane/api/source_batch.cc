@@ -19,7 +19,7 @@ std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const S
     return fmt::format("rank={}: layer={} is outside [0, {})", rank, submit.layer,
                        config.layer_count);
   }
-  if (submit.dtype > DispatchDtype::kFp8) {
+  if (submit.dtype > DispatchDtype::kLast) {
     return fmt::format("rank={}: dtype={} is unknown", rank, static_cast<int>(submit.dtype));
   }
   if (submit.token_count > kMaxBatchTokenCount) {

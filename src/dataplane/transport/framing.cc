@@ -149,7 +149,7 @@ void Transport::HandleFrame(Port port, Epoch epoch, std::span<const ReceivedReco
     } else if (type == RecordType::kStepTag) {
       tag = ReadHeader<StepTagRecord>(records[0].head).tag;
       const int layer = tag->layer;
-      Require<CorruptData>(layer < config_.layer_count && tag->dtype <= DispatchDtype::kFp8,
+      Require<CorruptData>(layer < config_.layer_count && tag->dtype <= DispatchDtype::kLast,
                            "step tag has layer={} dtype={}", layer, static_cast<int>(tag->dtype));
       resolve_stream();
     } else {

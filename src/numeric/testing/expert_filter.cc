@@ -1,4 +1,4 @@
-// Usage: expert_filter bf16|fp8 HIDDEN_SIZE LAYER EXPERT
+// Usage: expert_filter DTYPE HIDDEN_SIZE LAYER EXPERT
 //
 // Reads rows of float32 values. For each, writes the dispatched row and the output of the built-in
 // expert, which tests/client/test_reference.py compares with NumPy.
@@ -8,11 +8,11 @@
 
 #include "numeric/builtin_expert.h"
 #include "numeric/float_formats.h"
+#include "topology/cluster_config.h"
 
 int main(int argc, char** argv) {
   const std::vector<std::string> arguments(argv + 1, argv + argc);
-  const auto dtype =
-      arguments.at(0) == "fp8" ? hulmesh::DispatchDtype::kFp8 : hulmesh::DispatchDtype::kBf16;
+  const auto dtype = hulmesh::ParseDispatchDtype(arguments.at(0));
   const int hidden_size = std::stoi(arguments.at(1));
   const std::size_t row_bytes = hulmesh::GetDispatchRowBytes(dtype, hidden_size);
   std::vector<float> values(hidden_size);

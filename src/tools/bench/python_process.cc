@@ -32,15 +32,14 @@ PythonProcess::PythonProcess(const std::string& interpreter, const std::string& 
   const FileDescriptor child_socket(descriptors[1]);
   const std::filesystem::path package_directory =
       std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "python";
-  const std::vector<std::string> arguments{
-      interpreter,
-      "-c",
-      kProgram,
-      package_directory,
-      function,
-      std::to_string(config.hidden_size),
-      std::to_string(config.GetDispatchRowBytes()),
-      config.dispatch_dtype == DispatchDtype::kFp8 ? "fp8" : "bf16"};
+  const std::vector<std::string> arguments{interpreter,
+                                           "-c",
+                                           kProgram,
+                                           package_directory,
+                                           function,
+                                           std::to_string(config.hidden_size),
+                                           std::to_string(config.GetDispatchRowBytes()),
+                                           GetRowLayout(config.dispatch_dtype).name};
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, child_socket.Get(), STDIN_FILENO);

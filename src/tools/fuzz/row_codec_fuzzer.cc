@@ -5,7 +5,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace hulmesh;
   if (size < 2) return 0;
-  const DispatchDtype dtype = data[0] % 2 == 0 ? DispatchDtype::kBf16 : DispatchDtype::kFp8;
+  const auto dtype = static_cast<DispatchDtype>(data[0] % kRowLayouts.size());
   const int hidden_size = 1 + data[0] / 2 + 128 * (data[1] % 18);
   const ByteView input(data + 2, size - 2);
 

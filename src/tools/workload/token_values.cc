@@ -54,6 +54,19 @@ void TokenValueGenerator::GenerateValues(std::uint64_t step, MachineId machine,
 }
 
 void TokenValueGenerator::GenerateRow(Random& random, std::uint8_t* row) const {
+  if (const RowLayout& layout = GetRowLayout(dtype_); layout.scale_bytes == 1) {
+    std::uint8_t* scales = row + layout.GetValueBytes(hidden_size_);
+    const std::uint8_t* pool_scales = &pool_[layout.GetValueBytes(kPoolElementCount)];
+    for (std::size_t first = 0; first < hidden_size_; first += kBlockSize) {
+      const std::size_t block =
+          random.DrawIndex(layout.GetScaleCount(kPoolElementCount - kBlockSize));
+      const std::size_t count = std::min(kBlockSize, hidden_size_ - first);
+      row = std::copy_n(&pool_[layout.GetValueBytes(block * layout.block_size)],
+                        layout.GetValueBytes(count), row);
+      scales = std::copy_n(pool_scales + block, layout.GetScaleCount(count), scales);
+    }
+    return;
+  }
   const std::size_t element_bytes = dtype_ == DispatchDtype::kFp8 ? 1 : 2;
   for (std::size_t first = 0; first < hidden_size_; first += kBlockSize) {
     const std::size_t offset = random.DrawIndex(kPoolElementCount - kBlockSize);

@@ -31,7 +31,7 @@ class TokenValueGenerator {
   std::size_t hidden_size_;
   std::size_t top_k_;
   std::uint64_t seed_;
-  Bytes pool_;  // BF16 or FP8 elements.
+  Bytes pool_;  // One long dispatch row.
 };
 
 }  // namespace hulmesh
