@@ -141,3 +141,10 @@ def test_last_machine_acknowledges_only_if_one_copy_was_requested(copies):
             cluster.inject_fault("restart", machine=1)
             wait_for_member_count(cluster, 2)
         assert_results_equal(client.exchange(batches), batches)
+
+
+def test_refusal_of_a_dispatch_names_the_world():
+    with start_small_cluster(expert_mode="client") as cluster, cluster.connect([0]) as client:
+        handle = client.dispatch(make_batches(client, 8))
+        with pytest.raises(hulmesh.TokensRefused, match=r"only the ranks of world=\[0\]"):
+            client.combine({0: handle[0].x}, handle)

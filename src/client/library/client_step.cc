@@ -120,6 +120,10 @@ std::string ClientStep::DescribeRefusals(const GroupDescription& group) const {
     first_refusal = fmt::format("token {} of rank {}, whose expert {} is unavailable", token,
                                 output.rank, rank_steps[index].expert_ids.at(slot));
   }
+  if (description.is_two_call && group.session.world.GetCount() < group.settings.machine_count) {
+    first_refusal += fmt::format("; in a dispatch, only the ranks of world={} compute experts",
+                                 group.session.world.ToString());
+  }
   const bool has_step = is_complete && group.session.is_durable;
   return fmt::format("{} {} refused {} tokens; the first is {}", has_step ? "step" : "call",
                      has_step ? outcome.value().step : id.value().index, refused_count,
