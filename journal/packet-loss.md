@@ -38,6 +38,21 @@ BBR's cost elsewhere, against Reno:
 The differences are about as large as the noise. Unlimited links, which saturate the network, keep Reno. BBR should be
 compared again at an MTU of 1,500 bytes, where it is expected to matter, and removed if it does not.
 
+## BBR behind a congested uplink
+
+Eighteen links share 5 Mbit/s ([NW51](bugs/NW51-congested-uplink-holds-links-down.md)). Real processes in network namespaces on a loaded host; one step, with no epoch for a rate.
+
+| Variant | Epochs in each run | Whole run, s |
+|---|---|---|
+| BBR | 4, 10 | 34, 40 |
+| Reno | 0, 0, 0, 0, 0, 2 | 24 to 28 |
+| Reno during a slow backlog | 0, 2, 2 | 23 to 32 |
+| The same, until the next probe | 0, 0, 0, 2 | 24 to 31 |
+| The same, and no hold-down while over a third of the host's other links are slow | 0, 0, 0, 0, 0, 2 |  |
+
+BBR stays for paths with random loss, and for the probes, which would otherwise never see such a path recover. Even with Reno, one connection stalls now and then, so the stall needs the evidence of the others.
+That evidence came too late at first, since a sample needed ten segments. It now ends after 1 s with any progress.
+
 ## The cap also shortened the kernel's retries
 
 Two hosts with unlimited links then had link resets, and `TCPAbortOnTimeout` rose. Linux derives the time after which

@@ -17,6 +17,8 @@ Each admission and each eviction started an epoch, which restarts the transfers 
 The root's `RestartHistory` counts stays of under 20 s. After three, the machine's join restarts no step in flight until it has lasted twice as long
 as the longest of them, at most 20 s.
 
+The [probation of its links](../flap-damping.md) has since replaced that history.
+
 ## Cost
 
 Such a machine returns up to 20 s late to a busy cluster. A new root starts counting anew.

@@ -18,6 +18,8 @@ The root held the join back only while its own machine had a step in flight. The
 While any job has a live client, the join of a machine in a crash loop waits for up to 4 s, in which the ranks report a slow call. With such a call,
 it waits as in NW35.
 
+Steps now outlive epochs, so only a [probation](../flap-damping.md) of at most 5 s remains, whether or not a call is slow.
+
 ## Failed attempts
 
 At first the whole delay of NW35 applied beside any live job. A machine that was restarted repeatedly under short steps then stayed out for 20 s.
@@ -28,4 +30,4 @@ Beside a job with short steps or none, such a machine returns up to 4 s late.
 
 ## Test
 
-`FlappingTest.MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines` and `MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall`.
+`FlappingTest.MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines`.

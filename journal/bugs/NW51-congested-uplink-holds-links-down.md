@@ -1,4 +1,4 @@
-# NW51: a congested uplink has its links held down, and steps time out (partly open)
+# NW51: a congested uplink has its links held down, and steps time out
 
 ## Found by
 
@@ -24,7 +24,8 @@ Step times in seconds, of one or two runs with five steps on a loaded host:
 | `unlimited` | 10-11 | 13 to a timeout | 10-19 |
 | `50Mbit` | 12-26 | 30-57 | 17-33 |
 
-With a finite rate, where the links use BBR, some are still held down: a run has 24 to 32 epochs, and 11 or 12 on `615ae9a`.
+With a finite rate, some links were still held down: a run had 24 to 32 epochs. Those links use BBR, which does not yield to loss, so some connections starved the others.
+A congested connection now [uses Reno](../packet-loss.md#bbr-behind-a-congested-uplink), and a change of rate [needs no epoch](../membership-deltas.md).
 
 ## Failed attempts
 
@@ -39,5 +40,4 @@ more than 4.5 KB/s is never held down as stalled.
 
 `AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. For the probe interval, `FaultScenarioTest.ProbesHeldDownLinkBetweenHostsEveryTwoSeconds`.
 
-`test_congested_uplink_causes_no_epoch` in `tests/network/test_real_links.py` is an expected failure: its one step caused 9 and 11 epochs in two runs. It caused none with a fast uplink,
-with `--link-rate unlimited`, or with `0.25Mbit`, which is about a link's share of the uplink.
+`test_congested_uplink_causes_no_epoch` in `tests/network/test_real_links.py`, whose one step used to cause 9 to 11 epochs.

@@ -19,6 +19,8 @@ and its links count as slow. The damping of NW3 is per link, and each time it wa
 The root counts such epochs. From the fourth on, the previous epoch must be 8 s old while a step is slow, and that doubles up to 64 s. The end of the slow step ends the wait.
 An epoch that is unchanged for a minute resets the count. Evictions, joins, lost links and drains do not wait.
 
+That backoff was later deleted, since a change of rate [needs no epoch](../membership-deltas.md) any more. `FlappingTest.ChangesOfALinksRateCauseNoEpoch` has replaced `RateEpochTest`.
+
 ## Failed attempts
 
 Never restarting a slow step for a link's rate was rejected unbuilt: the restart is what moves its tokens off a link that has all but stopped.

@@ -1,4 +1,4 @@
-# NW81: at a long round trip, a machine in a fast crash loop stops all steps (partly open)
+# NW81: at a long round trip, a machine in a fast crash loop stops all steps
 
 ## Found by
 
@@ -15,18 +15,17 @@ the old one, so the epoch for that loss admitted it. Its remaining links caused 
 
 ## Fix
 
-An epoch omits a member that has restarted and that `RestartHistory` does not yet count as stable, unless the others need it for a path or a quorum.
-It then joins as in NW35 and NW38. The same run commits 26 steps in 50 s, the slowest in 5 s.
+The links of such a machine are [on probation](../flap-damping.md), so neither it nor the machines behind it join until it has lasted twice as long as before. The root moves to the largest remaining side.
+
+## Failed attempts
+
+The first fix omitted a restarted member only if the others did not need it for a path or a quorum. The run above then committed 26 steps in 50 s, but a machine that was the only path to others still caused an epoch at each restart.
 
 ## Cost
 
-From its third short stay on, such a machine returns as late as one that restarts slowly. A machine that is the only path to others still causes an epoch at each restart.
-So do two machines in alternating crash loops, since the epoch that evicts one admits the other: at a round trip of 280 ms, one step lasted the whole 25 s of that fault. No fix was tried, and no test shows it.
+From its third failure on, such a machine returns up to 5 s late, and so do the machines behind it.
 
 ## Test
 
-`FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`, `HeldDownLinkReplacesThePathThroughAMachineInCrashLoop` and
-`MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother`.
-
-`CrashLoopTest.CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop` is an expected failure: on a simulated line of five machines, no step commits
-in 60 s while the middle one restarts every 1.5 s. It passes on a ring. Of 24 seeds, 22 commit no step, one 2 and one 26, so the test requires all of its four seeds to commit.
+`CrashLoopTest` has a simulated line of five machines whose middle one restarts every 1.5 s. It committed no step in 60 s with 22 of 24 seeds, and now commits 45 to 47 with its four. It also has two machines in alternating crash loops.
+`FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`, `MachineBehindOneInCrashLoopReturnsWhenThatIsStable` and `LargerSideOfAMachineInCrashLoopGetsTheRoot`.

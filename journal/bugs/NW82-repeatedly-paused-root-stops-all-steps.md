@@ -1,4 +1,4 @@
-# NW82: at a long round trip, a root that is paused repeatedly is never replaced (partly open)
+# NW82: at a long round trip, a root that is paused repeatedly is never replaced
 
 ## Found by
 
@@ -15,17 +15,16 @@ Nothing counted the root's own outages.
 
 ## Fix
 
-`RootOutages` counts the epochs before which the root has lost all of its links. At the third, with at most 20 s and no decided step between two, the root resigns as it does after
-a timeout of etcd. The same run commits 30 steps in 50 s, the slowest in 9 s.
+From its third outage on, the root's links are [on probation](../flap-damping.md), so another machine becomes the root. Of two members, each needs the other for any step, so their links get a timeout of 3.3 s instead.
+
+## Failed attempts
+
+The first fix made the root count its own outages and resign. That could not help two members, and cost 5 s if no other machine reached etcd.
 
 ## Cost
 
-If no other machine reaches etcd, each resignation delays the steps by 5 s. The root of two members does not resign.
-The successor evicts the former root at each further outage, so a root under which any job's steps commit stays.
+The successor evicts the former root at its next outage. Two members that have just had several failures detect a silent one later.
 
 ## Test
 
-`FlappingTest.RootThatKeepsLosingAllOfItsLinksIsReplaced`, `RootStaysIfStepsCommitBetweenItsOutages`, `RootStaysIfItKeepsALinkOrItsOutagesAreRare` and `RootWithOutagesContinuesIfNoOtherMachineReachesEtcd`.
-
-`FaultScenarioTest.CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly` is an expected failure: no step commits in 64 s of virtual time. It passes with three machines.
-A resignation would not help, since a step needs two members. Pauses of the other machine stop the steps too.
+`FlappingTest.RootThatKeepsLosingAllOfItsLinksIsReplaced` and the three tests after it. `FaultScenarioTest.CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly` committed no step in 64 s of virtual time, and now commits 24 or 25.

@@ -15,7 +15,7 @@
 namespace hulmesh {
 
 enum class ControlMessageType : std::uint8_t {
-  kLinkStates = 1,
+  kLinkStates = 1,  // Any number of LinkStates follow, without a count.
   kEpochAnnouncement,
   kLogSubscription,
   kLogBatch,
@@ -55,8 +55,8 @@ struct LinkState {
   bool has_worker_callback = false;      // As in ExpertsLoaded.
   std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
   std::uint8_t suspected_ports = 0;      // Bit p: that link is still up, but has fallen silent.
-  std::uint8_t held_down_ports = 0;      // Bit p: that link keeps failing; see LinkDamper.
-  std::uint8_t slow_ports = 0;           // Bit p: it is very slow, or keeps becoming so.
+  std::uint8_t held_down_ports = 0;      // Bit p: its cable keeps failing; see LinkDamper.
+  std::uint8_t probation_ports = 0;      // Bit p: its connections keep ending; see LinkDamper.
   std::uint8_t unresponsive_ports = 0;   // Bit p: its LinkProbe is overdue. It only steers traffic.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
@@ -68,18 +68,12 @@ struct LinkState {
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_unresponsive_worker, has_worker_callback, silent_ports, suspected_ports,
-                 held_down_ports, slow_ports, unresponsive_ports, sessions, capacities,
+                 held_down_ports, probation_ports, unresponsive_ports, sessions, capacities,
                  forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);
   }
-};
-
-struct LinkStates {
-  static constexpr auto kType = ControlMessageType::kLinkStates;
-  std::vector<LinkState> states;
-  HULMESH_FIELDS(states)
 };
 
 // The first message on a connection. The neighbor answers with the states and the epoch that

@@ -10,6 +10,8 @@ namespace hulmesh {
 
 // Routes that are planned for a link with at least this capacity fit it, and need no detours.
 inline constexpr float kMinUndetouredCapacity = 0.4F;
+// Control traffic avoids a link below this capacity.
+inline constexpr float kMaxSlowCapacity = 0.25F;
 
 // Returns the capacity of a link together with its detours. It exceeds `capacity` if only this
 // direction is very slow: a tree edge needs both, and the other one should not be idle.

@@ -3,7 +3,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
 // A large transaction needs longer, and repeating it early would slow etcd down further.
 constexpr Duration kRetryIntervalPerByte = std::chrono::nanoseconds(200);
 

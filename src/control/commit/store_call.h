@@ -12,6 +12,10 @@ using StoreSender = std::function<void(const StoreRequest&)>;
 // Repeats one etcd transaction until etcd gives a definite answer.
 class StoreCall {
  public:
+  static constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+  // After this time a caller may give up. It outlasts an election of etcd's leader.
+  static constexpr Duration kTimeout = std::chrono::seconds(3);
+
   // The request ids ascend from `first_request_id`; each instance needs a range of its own.
   StoreCall(StoreSender send_request, std::uint64_t first_request_id)
       : send_request_(std::move(send_request)), next_request_id_(first_request_id) {}

@@ -7,9 +7,11 @@
 
 namespace hulmesh {
 
-// Holds down the links of one machine that keep failing, since each of their epochs restarts the
-// transfers in flight. The root omits a held-down link from its epochs, unless the
-// members need it to stay connected.
+// The cluster's only flap damping. After repeated failures, a link's next connection must last
+// twice as long as the failed ones. Until then the link has one or both of two flags:
+// - Held down, if the cable has failed: epochs omit it, unless the members need it.
+// - On probation, whatever has failed: no machine joins through it, and the root must not need it.
+// See journal/flap-damping.md.
 class LinkDamper {
  public:
   // `topology` must outlive the damper.
@@ -18,35 +20,32 @@ class LinkDamper {
 
   // Counts the links of the previous epoch that have failed while both ends stayed members.
   // `state` is this machine's present one.
-  void HandleEpochBegin(const EpochRecord& record, const LinkState& state, Time now);
+  void HandleEpochBegin(const EpochRecord& record, const LinkState& state);
   // The link's connection is open, but delivers next to nothing.
   void RecordStall(Port port, Time now);
-  // Takes the sessions and capacities of `state`, and sets its held-down and slow ports.
+  // Takes the sessions of `state`, and sets its two flags.
   void UpdateState(LinkState& state, Time now);
 
  private:
-  // Starts with the second failure within a few minutes, and doubles with each further one.
-  class HoldDown {
-   public:
-    void RecordFailure(Time now);
-    // The link has not been healthy until `now`, so an active hold-down starts again.
-    void Restart(Time now);
-    [[nodiscard]] bool IsActive(Time now) const { return now < end_time_; }
+  struct Policy;
+  struct FailureHistory {
+    void RecordFailure(const Policy& policy, Duration uptime);
 
-   private:
-    Duration duration_{};
-    Time expiry_time_{};  // Of the earlier failures.
-    Time end_time_{};
+    int failure_count = 0;
+    Duration required_uptime{};
   };
-
   struct Link {
-    HoldDown failures;
-    HoldDown slowdowns;
+    FailureHistory cable_failures;
+    FailureHistory connection_failures;
+    std::uint32_t session = 0;
+    Time start_time{};  // Of the session, or its latest stall.
+    Duration previous_uptime{};
     std::array<std::uint64_t, 2> incarnations{};  // Of both ends, in the latest epoch.
     std::uint32_t epoch_session = 0;              // 0 if that epoch lacks the link.
-    std::uint32_t session = 0;
-    bool is_slow = false;
   };
+
+  static const Policy kHoldDown;
+  static const Policy kProbation;
 
   const Topology& topology_;
   const MachineId machine_;

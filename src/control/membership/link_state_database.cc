@@ -62,7 +62,7 @@ void LinkStateDatabase::FenceHost(const HostAddress& host) {
 }
 
 bool LinkStateDatabase::IsFenced(MachineId machine) const {
-  return std::ranges::count(fenced_hosts_, states_[machine].host) != 0;
+  return !fenced_hosts_.empty() && std::ranges::count(fenced_hosts_, states_[machine].host) != 0;
 }
 
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
@@ -149,12 +149,19 @@ void LinkStateDatabase::QueueDifferences(Port port,
   }
 }
 
-LinkStates LinkStateDatabase::TakeUpdates(Port port) {
-  LinkStates updates;
+void LinkStateDatabase::SendUpdates(Port port, const std::function<void(ByteView)>& send_message) {
+  // Small messages need no large buffers at either end, although a new cluster sends all states.
+  constexpr std::size_t kMinFullMessageBytes = 8 << 10;
+  Bytes message;
   for (const MachineId machine : std::exchange(updated_machines_[port], {}).ToVector()) {
-    if (states_[machine].version != 0) updates.states.push_back(states_[machine]);
+    if (states_[machine].version == 0) continue;
+    if (message.empty()) Writer(message).Write(ControlMessageType::kLinkStates);
+    Writer(message).Write(states_[machine]);
+    if (message.size() < kMinFullMessageBytes) continue;
+    send_message(message);
+    message.clear();
   }
-  return updates;
+  if (!message.empty()) send_message(message);
 }
 
 MachineSet LinkStateDatabase::SelectMachines(const MachineSet& machines,
@@ -228,7 +235,7 @@ MachineSet LinkStateDatabase::SearchComponent(MachineId start, Predicate is_usab
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machines[index], port);
       const MachineId neighbor = topology_.GetEndpoint(link).machine;
-      if (GetLiveSession(link) == 0 || component.Contains(neighbor) || !is_usable(link)) continue;
+      if (component.Contains(neighbor) || GetLiveSession(link) == 0 || !is_usable(link)) continue;
       component.Insert(neighbor);
       machines.push_back(neighbor);
     }
@@ -246,10 +253,30 @@ MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
   });
 }
 
-bool LinkStateDatabase::AreConnected(const MachineSet& machines) const {
-  return machines == SearchComponent(machine_, [&](LinkId link) {
-           return machines.Contains(topology_.GetEndpoint(link).machine);
-         });
+MachineSet LinkStateDatabase::FindAdmissibleComponent(const EpochRecord& record) const {
+  return SearchComponent(machine_, [&](LinkId link) {
+    const MachineId receiver = topology_.GetEndpoint(link).machine;
+    return !HasFlagAtEitherEnd(link, &LinkState::probation_ports) ||
+           (record.epoch != 0 &&
+            record.machines[receiver].incarnation == states_[receiver].incarnation);
+  });
+}
+
+std::vector<int> LinkStateDatabase::CountReliablyConnected(const MachineSet& machines,
+                                                           MachineId root) const {
+  const auto is_reliable = [&](LinkId link) {
+    const bool is_at_root = GetSender(link) == root || topology_.GetEndpoint(link).machine == root;
+    return !HasFlagAtEitherEnd(link, &LinkState::probation_ports) &&
+           !(is_at_root && root != machine_ &&
+             HasFlagAtEitherEnd(link, &LinkState::suspected_ports));
+  };
+  std::vector<int> counts(states_.size());
+  for (const MachineId machine : machines.ToVector()) {
+    if (counts[machine] != 0) continue;
+    const std::vector<MachineId> component = SearchComponent(machine, is_reliable).ToVector();
+    for (const MachineId other : component) counts[other] = static_cast<int>(component.size());
+  }
+  return counts;
 }
 
 std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {
@@ -272,7 +299,11 @@ std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet&
         continue;
       }
       record.live_ports |= 1U << port;
-      if (HasFlagAtEitherEnd(link, &LinkState::slow_ports)) record.slow_ports |= 1U << port;
+      if (std::min(GetCapacity(link), GetCapacity(topology_.GetReverseLink(link))) <
+              kMaxSlowCapacity ||
+          HasFlagAtEitherEnd(link, &LinkState::suspected_ports)) {
+        record.slow_ports |= 1U << port;
+      }
     }
   }
   return records;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -35,8 +36,8 @@ class LinkStateDatabase {
   [[nodiscard]] std::vector<std::uint64_t> ComputeHashes() const;
   // Queues for `port` the states whose hashes differ from the neighbor's, or that it has none for.
   void QueueDifferences(Port port, std::span<const std::uint64_t> neighbor_hashes);
-  // Returns and clears the states that the neighbor behind `port` has not been sent.
-  [[nodiscard]] LinkStates TakeUpdates(Port port);
+  // Passes the states that the neighbor behind `port` has not been sent to `send_message`.
+  void SendUpdates(Port port, const std::function<void(ByteView)>& send_message);
 
   // Counts the changes of the states, without those that affect only tokens.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
@@ -65,10 +66,15 @@ class LinkStateDatabase {
   [[nodiscard]] MachineSet FindComponent() const;
   // Returns those that it still reaches if all suspected links have failed.
   [[nodiscard]] MachineSet FindUnsuspectedComponent() const;
-  // True if the live links among `machines`, which must include this one, connect all of them.
-  [[nodiscard]] bool AreConnected(const MachineSet& machines) const;
+  // Returns the component without the machines that would join `record` through a link on
+  // probation, and without those behind them.
+  [[nodiscard]] MachineSet FindAdmissibleComponent(const EpochRecord& record) const;
+  // Returns for each of `machines` the size of its component without the links on probation and,
+  // except on the `root` itself, without the suspected links of `root`.
+  [[nodiscard]] std::vector<int> CountReliablyConnected(const MachineSet& machines,
+                                                        MachineId root) const;
   // Returns what an epoch with the members `component` would record. It has a held-down link only
-  // if the other links do not connect its ends.
+  // if the other links do not connect its ends. A suspected link counts as slow.
   [[nodiscard]] std::vector<MemberRecord> MakeMemberRecords(const MachineSet& component) const;
   // Returns the links of an epoch with their latest measured capacities.
   [[nodiscard]] NetworkView MakeView(const EpochRecord& record) const;

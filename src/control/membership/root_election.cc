@@ -1,26 +1,27 @@
 #include "control/membership/root_election.h"
 
-#include <map>
-
 namespace hulmesh {
 
 MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& link_states,
                           const EpochRecord& record, const MachineSet& component) {
   const std::vector<MachineId> machines = component.ToVector();
-  std::map<int, int> resigned_counts;  // By host.
+  std::vector<int> resigned_counts(
+      config.host_indexes.empty() ? 1 : std::ranges::max(config.host_indexes) + 1);  // By host.
   const auto get_count = [&](MachineId machine) -> int& {
     return resigned_counts[config.host_indexes.empty() ? 0 : config.host_indexes[machine]];
   };
   for (const MachineId machine : machines)
     get_count(machine) += link_states.GetState(machine).has_resigned ? 1 : 0;
+  const std::vector<int> connected_counts =
+      link_states.CountReliablyConnected(component, record.root);
   return std::ranges::min(machines, {}, [&](MachineId machine) {
     const LinkState& state = link_states.GetState(machine);
     const bool is_member =
         record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
     const bool is_drained = record.drained.Contains(machine);
     const bool is_root = is_member && machine == record.root;
-    return std::tuple(state.has_resigned, !is_root || is_drained, get_count(machine), !is_member,
-                      is_drained, !is_root, machine);
+    return std::tuple(state.has_resigned, -connected_counts[machine], !is_root || is_drained,
+                      get_count(machine), !is_member, is_drained, !is_root, machine);
   });
 }
 

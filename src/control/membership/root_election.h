@@ -7,8 +7,9 @@
 // from the compare-and-swap in etcd. `component` is a set of machines that live links connect.
 namespace hulmesh {
 
-// Prefers a machine that has not resigned, then the root unless it is drained, one on the host with
-// the fewest resigned machines, a member, one that is not drained, the root, and the lowest id.
+// Prefers a machine that has not resigned, then one that reliable links connect to the most others,
+// the root unless it is drained, one on the host with the fewest resigned machines, a member, one
+// that is not drained, the root, and the lowest id.
 [[nodiscard]] MachineId SelectCandidate(const ClusterConfig& config,
                                         const LinkStateDatabase& link_states,
                                         const EpochRecord& record, const MachineSet& component);

@@ -119,8 +119,8 @@ void ControlPlane::HandleWholeMessage(std::optional<Port> port, MachineId sender
 
 void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, ByteView body) {
   switch (type) {
-    case LinkStates::kType:
-      return flooder_.HandleLinkStates(port, Decode<LinkStates>(body));
+    case ControlMessageType::kLinkStates:
+      return flooder_.HandleLinkStates(port, body);
     case LinkProbe::kType:
       return flooder_.HandleProbe(port, Decode<LinkProbe>(body));
     case EpochAnnouncement::kType:

@@ -6,7 +6,6 @@ namespace {
 // Between the ranges of the control plane's other calls.
 constexpr std::uint64_t kFirstRequestId = std::uint64_t{1} << 61U;
 constexpr Duration kMinInterval = std::chrono::milliseconds(500);
-constexpr Duration kTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -22,7 +21,7 @@ void EtcdProbe::HandleResponse(const StoreResponse& response, Time now) {
 }
 
 void EtcdProbe::Poll(Time now) {
-  if (now >= call_.GetStartTime() + kTimeout) call_.Abandon();
+  if (now >= call_.GetStartTime() + StoreCall::kTimeout) call_.Abandon();
   call_.Poll(now);
 }
 

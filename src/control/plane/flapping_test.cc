@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/plane/testing/test_cluster.h"
@@ -103,18 +102,45 @@ TEST_F(FlappingTest, StalledLinkLeavesTheEpochUntilItDeliversAgain) {
   EXPECT_EQ(GetRecord().epoch, 3);
 }
 
-TEST_F(FlappingTest, LinkThatKeepsSlowingDownStopsCausingEpochs) {
+TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
+  config.host_indexes = {0, 1, 1, 0, 0};
+  constexpr LinkId kOtherUplink = MakeLinkId(1, 1);
+  machines[1]->monitor = LinkMonitor(1e9);
+  for (const LinkId link : {MakeLinkId(1, 0), kOtherUplink}) ConnectLink(link);
+  machines[1]->monitor.RecordCounters(GetPort(kOtherUplink), {100'000, 1ms});
+  RunFor(1s);
+  machines[GetSender(kLink)]->control.HandleLinkStalled(GetPort(kLink));
+  RunFor(1s);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+}
+
+TEST_F(FlappingTest, ChangesOfALinksRateCauseNoEpoch) {
   machines[GetSender(kLink)]->monitor = LinkMonitor(1e9);
   for (const LinkId link : {kLink, MakeLinkId(2, 1)}) ConnectLink(link);
   RunFor(1s);
   const Epoch epoch = GetRecord().epoch;
   for (int count = 0; count < 20; ++count) {
-    SetCapacity(count % 2 == 0 ? 0.1 : 1);
+    const float capacity = count % 2 == 0 ? 0.1F : 1;
+    SetCapacity(capacity);
     RunFor(1s);
+    EXPECT_NEAR(machines[0]->state.view.link_capacities[kLink], capacity, 0.01);
   }
-  EXPECT_EQ(GetRecord().epoch, epoch + 3);
-  RunFor(10s);
-  EXPECT_EQ(GetRecord().machines[GetSender(kLink)].slow_ports, 0);
+  SetCapacity(0.1);
+  RunFor(1min);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+}
+
+TEST_F(FlappingTest, LinkAtFewKilobytesPerSecondIsHeldDownAsStalled) {
+  Machine& sender = *machines[GetSender(kLink)];
+  sender.monitor = LinkMonitor(1e6);
+  for (const LinkId link : {kLink, MakeLinkId(2, 1)}) ConnectLink(link);
+  RunFor(1s);
+  sender.monitor.RecordCounters(GetPort(kLink), {2'000, 1s});
+  RunFor(1min);
+  EXPECT_FALSE(GetRecord().IsLive(kLink));
+  sender.monitor.RecordCounters(GetPort(kLink), {3'000, 1001ms});
+  RunFor(11s);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
 }
 
 TEST_F(FlappingTest, RestartsOfAMachineHoldDownNoLink) {
@@ -145,19 +171,6 @@ TEST_F(FlappingTest, MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines)
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
-TEST_F(FlappingTest, MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall) {
-  const MachineRanges ranks(MachineSet(std::vector<MachineId>{1}));
-  due_entries = {JobCreated{1, 1, ranks}, ClientAttached{1, {.id = 1}, 1, ranks, ranks}};
-  ASSERT_TRUE(RunUntilSettled());
-  machines[0]->facts.has_slow_call = true;
-  RestartMachine(4);
-  RunFor(1500ms);
-  EXPECT_FALSE(machines[3]->state.is_member);
-  machines[0]->facts.has_slow_call = false;
-  RunFor(100ms);
-  EXPECT_TRUE(machines[3]->state.is_member);
-}
-
 TEST_F(FlappingTest, MachineThatRestartsBeforeItsEvictionStopsCausingEpochs) {
   machines[0]->facts.has_step_in_flight = true;
   RestartMachineImmediately(3, 3);
@@ -169,11 +182,23 @@ TEST_F(FlappingTest, MachineThatRestartsBeforeItsEvictionStopsCausingEpochs) {
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
-TEST_F(FlappingTest, MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother) {
+TEST_F(FlappingTest, MachineBehindOneInCrashLoopReturnsWhenThatIsStable) {
   machines[0]->facts.has_step_in_flight = true;
   CutLink(kLink);
+  RestartMachineImmediately(4, 3);
+  const Epoch epoch = GetRecord().epoch;
   RestartMachineImmediately(4, 5);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  EXPECT_EQ(GetRecord().GetMembers(), MachineSet::MakeFull(3));
+  RunFor(2s);
   EXPECT_EQ(GetRecord().GetMembers().GetCount(), 5);
+}
+
+TEST_F(FlappingTest, LargerSideOfAMachineInCrashLoopGetsTheRoot) {
+  for (const auto& machine : machines) machine->facts.has_step_in_flight = true;
+  CutLink(MakeLinkId(4, 0));
+  RestartMachineImmediately(1, 5);
+  EXPECT_EQ(machines[2]->state.view.members, MachineSet({{2, 3, 4}}));
 }
 
 TEST_F(FlappingTest, HeldDownLinkReplacesThePathThroughAMachineInCrashLoop) {
@@ -202,13 +227,13 @@ TEST_F(FlappingTest, RootStaysIfItKeepsALinkOrItsOutagesAreRare) {
   EXPECT_EQ(GetRecord().root, 0);
 }
 
-TEST_F(FlappingTest, RootStaysIfStepsCommitBetweenItsOutages) {
-  for (int outage_count = 1; outage_count <= 3; ++outage_count) {
+TEST_F(FlappingTest, RootThatIsReplacedForItsOutagesStaysAMember) {
+  for (int outage_count = 1; outage_count <= 5; ++outage_count) {
     ++due_step_count;
     ResetLinksOfMachine0({0, 1}, 1, 1500ms);
+    EXPECT_TRUE(machines[0]->state.IsServing());
     EXPECT_EQ(machines[0]->state.registry.decided_step_count, outage_count);
   }
-  EXPECT_EQ(GetRecord().root, 0);
 }
 
 TEST_F(FlappingTest, RootWithOutagesContinuesIfNoOtherMachineReachesEtcd) {
@@ -217,77 +242,6 @@ TEST_F(FlappingTest, RootWithOutagesContinuesIfNoOtherMachineReachesEtcd) {
   due_step_count = 10;
   RunFor(5s);
   EXPECT_EQ(machines[0]->state.registry.decided_step_count, 10);
-}
-
-// A ring with a live job, in which one more link becomes slow every 2 s, as on an overloaded host.
-class RateEpochTest : public testing::Test, public TestCluster {
- protected:
-  RateEpochTest() : TestCluster(MakeTorus({32, 1, 1})) {
-    StartAllMachines();
-    const MachineRanges ranks(MachineSet(std::vector<MachineId>{1}));
-    for (const auto& machine : machines) machine->monitor = LinkMonitor(1e9);
-    for (MachineId id = 0; id < 32; ++id) ConnectLink(MakeLinkId(id, 0));
-    EXPECT_TRUE(RunUntilSettled());
-    due_entries = {JobCreated{1, 1, ranks}, ClientAttached{1, {.id = 1}, 1, ranks, ranks}};
-    EXPECT_TRUE(RunUntilSettled());
-    machines[0]->facts.has_slow_call = true;
-    initial_epoch_ = GetRecord().epoch;
-    for (MachineId id = 1; id <= 25; ++id) SlowDownLink(id);
-  }
-
-  [[nodiscard]] const EpochRecord& GetRecord() const { return machines[0]->state.record; }
-  void SlowDownLink(MachineId id) {
-    InterfaceCounters counters;
-    counters.transmitted_bytes = 100'000;
-    counters.busy_time = 1ms;
-    machines[id]->monitor.RecordCounters(0, counters);
-    RunFor(2s);
-  }
-
-  Epoch initial_epoch_ = 0;
-};
-
-TEST_F(RateEpochTest, BacksOffDuringASlowCall) {
-  // After 0, 2, 4, 12 and 28 s. The next one follows after 60 s.
-  EXPECT_EQ(GetRecord().epoch, initial_epoch_ + 5);
-  RunFor(12s);
-  EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
-}
-
-// An expected failure (NW74): the backoff ends at 64 s, so a longer step restarts indefinitely.
-TEST_F(RateEpochTest, SomeEpochOutlastsASlowCallOf70Seconds) {
-  RunFor(12s);  // An epoch has just begun.
-  int stable_count = 0;
-  for (MachineId id = 26; id < 31; ++id) {
-    const Epoch epoch = GetRecord().epoch;
-    SlowDownLink(id);
-    for (int second = 2; second < 70 && GetRecord().epoch == epoch; ++second) RunFor(1s);
-    stable_count += GetRecord().epoch == epoch ? 1 : 0;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(stable_count, 0), "stable_count");
-}
-
-TEST_F(RateEpochTest, BeginsAtTheEndOfTheSlowCall) {
-  machines[0]->facts.has_slow_call = false;
-  RunFor(300ms);
-  EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
-}
-
-TEST_F(RateEpochTest, BackoffDelaysNeitherAnEvictionNorAJoin) {
-  StopMachine(30);
-  RunFor(1s);
-  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 31);
-  StartMachine(30);
-  RunFor(3s);
-  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 32);
-}
-
-TEST_F(RateEpochTest, BackoffEndsAfterAStableEpoch) {
-  RunFor(80s);
-  for (MachineId id = 26; id < 29; ++id) {
-    SlowDownLink(id);
-    EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(id, 0)));
-  }
 }
 
 }  // namespace

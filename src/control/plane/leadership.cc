@@ -12,20 +12,11 @@ using namespace std::chrono_literals;
 
 // Collects the link states that the neighbors of a dead machine send at about the same time.
 constexpr Duration kEvaluationDelay = 10ms;
-// The link states that led to an epoch may take longer to arrive than its record in etcd.
-constexpr Duration kLinkStateDelay = 100ms;
-// A starting cluster with missing links forms its first epoch once they are stable.
-constexpr Duration kStartStableTime = 1s;
-// The time that a larger side gets to record its epoch; see IsHalfBehindBridge.
-constexpr Duration kBridgeTimeout = 2s;
-// What any other side without a quorum waits in addition, if it has no members; less if it has
-// more.
-constexpr Duration kMaxMinorityDelay = 8s;
-// A candidate without a quorum checks this often whether the membership has changed.
-constexpr Duration kReadInterval = 3s;
-// The same for a machine that doubts an announced epoch.
-constexpr Duration kCheckInterval = 250ms;
-constexpr Duration kStoreTimeout = 3s;
+// What a side without a quorum waits, in epoch delays, if it has no members; less if it has more.
+constexpr int kMinorityDelayFactor = 4;
+// Once another machine has resigned, etcd is probably slow for all. At a long round trip, a
+// candidate needs longer than StoreCall::kTimeout to connect to its members and read.
+constexpr int kStoreTimeoutFactor = 3;
 // A resigned machine reads etcd after this time, which doubles with each further timeout.
 constexpr Duration kMinResignationTime = 5s;
 constexpr Duration kMaxResignationTime = 40s;
@@ -35,6 +26,12 @@ bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states)
     if (topology.HasLink(link) && link_states.GetLiveSession(link) == 0) return false;
   }
   return true;
+}
+
+bool HasOtherResignedMachine(const ClusterState& state) {
+  return std::ranges::any_of(state.link_states.FindComponent().ToVector(), [&](MachineId machine) {
+    return machine != state.machine && state.link_states.GetState(machine).has_resigned;
+  });
 }
 
 }  // namespace
@@ -49,7 +46,8 @@ Leadership::Leadership(ClusterState& state, const LogLimits& limits, LogFollower
       now_(now),
       evaluation_time_(now),
       last_change_time_(now),
-      last_read_time_(now) {}
+      last_read_time_(now),
+      last_search_time_(now) {}
 
 void Leadership::HandleLinkStatesChanged() {
   last_change_time_ = now_;
@@ -94,31 +92,41 @@ bool Leadership::HasQuorum(const MachineSet& component) const {
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   if (HasQuorum(component)) return candidacy_time_;
   if (IsHalfBehindBridge(state_.config.topology, state_.record, component))
-    return std::max(candidacy_time_, last_change_time_ + kBridgeTimeout);
+    return std::max(candidacy_time_, last_change_time_ + kMaxEpochDelay);
   // A larger live side records its epoch sooner, and that evicts this machine.
   if (!state_.is_member || component != read_component_) return kNever;
   const int member_count = state_.view.members.GetCount();
   const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
-  return first_read_time_ + kBridgeTimeout + kMaxMinorityDelay * deficit / member_count;
+  return first_read_time_ + kMaxEpochDelay +
+         kMinorityDelayFactor * kMaxEpochDelay * deficit / member_count;
 }
 
 void Leadership::EvaluateLinkStates() {
+  // The states of a starting cluster change all the time, and each search visits all machines.
+  if (state_.record.epoch == 0 && !must_check_store_ &&
+      now_ < last_search_time_ + kMaxLinkStateWait &&
+      !HasAllLinks(state_.config.topology, state_.link_states)) {
+    evaluation_time_ = last_search_time_ + kMaxLinkStateWait;
+    return;
+  }
+  last_search_time_ = now_;
   evaluation_time_ = kNever;
   const MachineSet component = state_.link_states.FindComponent();
-  // The successor's compare-and-swap could lose against this root's commits indefinitely.
-  if (state_.record.drained.Contains(state_.machine) && !IsCandidate(component)) StopLeading();
-  if (IsLeading()) {
-    restart_history_.RecordComponent(state_.link_states, component, now_);
-    return scheduler_->EvaluateLinkStates(last_change_time_, now_);
-  }
   const bool is_candidate = IsCandidate(component);
+  // The successor's compare-and-swap could lose against this root's commits indefinitely.
+  if (IsLeading() && !is_candidate) StopLeading();
+  if (IsLeading()) {
+    return scheduler_->EvaluateLinkStates(component, SelectMembers(component), last_change_time_,
+                                          now_);
+  }
   if (!is_candidate && !must_check_store_) return;
   Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
   if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
-    read_time = std::max(read_time, last_change_time_ + kStartStableTime);
+    read_time = std::max(read_time, last_change_time_ + kMaxLinkStateWait);
   }
-  read_time =
-      std::min(read_time, last_read_time_ + (must_check_store_ ? kCheckInterval : kReadInterval));
+  // A candidate without a quorum checks whether the membership has changed.
+  read_time = std::min(read_time, last_read_time_ + (must_check_store_ ? StoreCall::kRetryInterval
+                                                                       : StoreCall::kTimeout));
   if (now_ >= read_time) {
     StartRead();
   } else {
@@ -178,7 +186,7 @@ void Leadership::HandleRead(const LogReader& reader) {
   const Epoch known_epoch = state_.record.epoch;
   host_.AdoptEpoch(state_.registry.epochs.GetLatestRecord());
   if (state_.record.epoch != known_epoch && state_.is_member) {
-    candidacy_time_ = now_ + kLinkStateDelay;
+    candidacy_time_ = now_ + kLinkStateDelay;  // The states that led to it may still be in flight.
   }
   const LogHead& head = reader.GetHead();
   if (head.cursor != replica.GetCursor() || head.epoch < state_.record.epoch) return;
@@ -213,7 +221,6 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
     StartRead();
   } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
     scheduler_->HandleCommit(now_);
-    root_outages_.HandleCommit();
     commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
                               now_ - store_call_.GetStartTime());
   }
@@ -242,16 +249,9 @@ void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
 }
 
 void Leadership::ProposeNextBatch(const LocalFacts& facts) {
-  const bool has_live_client =
-      std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient);
-  scheduler_->UpdateBackoff(has_live_client, facts.has_slow_call, facts.has_step_in_flight);
-  // The root knows only of the steps that pass through its own machine.
-  const bool may_have_step =
-      facts.has_step_in_flight ||
-      (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) && has_live_client);
-  if (scheduler_->IsEpochDue(may_have_step, now_)) {
+  if (scheduler_->IsEpochDue(facts.has_step_in_flight, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
-    if (HasQuorum(component)) return ProposeEpoch(OmitUnstableRestarts(component));
+    if (HasQuorum(component)) return ProposeEpoch(component);
     host_.Log(LogLevel::kWarning,
               fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
                           state_.view.members.GetCount()));
@@ -272,15 +272,14 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   ProposeEntries(std::move(entries), std::move(events));
 }
 
-MachineSet Leadership::OmitUnstableRestarts(const MachineSet& component) {
-  restart_history_.RecordComponent(state_.link_states, component, now_);
-  MachineSet members = component;
-  for (const MachineId machine : (component & state_.view.members).ToVector()) {
-    const bool has_restarted = state_.link_states.GetState(machine).incarnation !=
-                               state_.record.machines[machine].incarnation;
-    if (has_restarted && now_ < restart_history_.GetStableTime(machine)) members.Erase(machine);
+MachineSet Leadership::SelectMembers(const MachineSet& component) const {
+  // Probation protects steps, and the root knows only of those that pass through its own machine.
+  if (!has_step_in_flight_ &&
+      std::ranges::none_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient)) {
+    return component;
   }
-  return HasQuorum(members) && state_.link_states.AreConnected(members) ? members : component;
+  const MachineSet members = state_.link_states.FindAdmissibleComponent(state_.record);
+  return members.GetCount() > 1 ? members : component;  // A step needs two members.
 }
 
 void Leadership::ProposeEpoch(const MachineSet& component) {
@@ -288,19 +287,10 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
                      state_.machine,
                      writer_->GetClusterId(),
                      follower_.GetReplica().GetCursor(),
-                     state_.link_states.MakeMemberRecords(component),
+                     state_.link_states.MakeMemberRecords(SelectMembers(component)),
                      drained_};
-  if (root_outages_.RecordProposal(record, state_.record,
-                                   state_.link_states.GetState(state_.machine), now_)) {
-    host_.Log(LogLevel::kWarning,
-              fmt::format("machine {} keeps losing all of its links and resigns as the root",
-                          state_.machine));
-    return ResignLeadership();
-  }
   own_epoch_ = record.epoch;
-  const int rate_epoch_count = scheduler_ ? scheduler_->CountRateEpochs(now_) : 0;
-  scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines,
-                     rate_epoch_count, now_);
+  scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
   ProposeEntries({record}, {DescribeEpoch(state_, record)});
 }
 
@@ -354,11 +344,17 @@ void Leadership::ResignLeadership() {
 }
 
 void Leadership::Poll(const LocalFacts& facts) {
+  has_step_in_flight_ = facts.has_step_in_flight;
   if (store_call_.IsBusy()) {
-    if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
+    const Duration elapsed_time = now_ - store_call_.GetStartTime();
+    if (elapsed_time < StoreCall::kTimeout ||
+        (elapsed_time < kStoreTimeoutFactor * StoreCall::kTimeout &&
+         HasOtherResignedMachine(state_))) {
+      return store_call_.Poll(now_);
+    }
     host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
               fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
-                          kStoreTimeout / 1s, state_.machine));
+                          elapsed_time / 1s, state_.machine));
     ResignLeadership();
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();

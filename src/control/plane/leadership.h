@@ -7,7 +7,6 @@
 #include "control/commit/log_writer.h"
 #include "control/commit/store_call.h"
 #include "control/membership/epoch_scheduler.h"
-#include "control/membership/root_outages.h"
 #include "control/plane/commit_times.h"
 #include "control/plane/event_descriptions.h"
 #include "control/plane/log_follower.h"
@@ -41,8 +40,7 @@ class Leadership {
   [[nodiscard]] bool CanPropose() const {
     return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
   }
-  // True from a timeout of etcd, a fenced write or repeated outages, until etcd answers this
-  // machine again.
+  // True from a timeout of etcd or a fenced write, until etcd answers this machine again.
   [[nodiscard]] bool HasResigned() const { return probe_time_ != kNever; }
   [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
@@ -75,9 +73,8 @@ class Leadership {
   void HandleFailedWrite(const StoreResponse& response);
   void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
   void ProposeNextBatch(const LocalFacts& facts);
-  // Returns `component` without the members that have restarted in a crash loop, unless the others
-  // need them for a path or a quorum. They join later, as they would after a slower restart.
-  [[nodiscard]] MachineSet OmitUnstableRestarts(const MachineSet& component);
+  // Returns the machines of `component` that the next epoch would have.
+  [[nodiscard]] MachineSet SelectMembers(const MachineSet& component) const;
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
   // The events are logged when the entries that they describe are recorded.
@@ -93,8 +90,6 @@ class Leadership {
   const Time& now_;
   std::optional<LogReader> reader_;
   std::optional<LogWriter> writer_;
-  RestartHistory restart_history_;
-  RootOutages root_outages_;
   std::optional<EpochScheduler> scheduler_;  // Of `own_epoch_`.
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;
@@ -105,9 +100,11 @@ class Leadership {
   Duration late_batch_delay_{};
   MachineSet drained_;  // For the next epoch.
   bool must_check_store_ = false;
+  bool has_step_in_flight_ = false;  // As of the latest Poll.
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
+  Time last_search_time_;  // For this machine's component.
   // Since `first_read_time_`, etcd has answered each read, in one epoch and with this component.
   MachineSet read_component_;
   Time first_read_time_{};

@@ -7,7 +7,28 @@ namespace {
 constexpr Duration kFloodInterval = std::chrono::milliseconds(2);
 constexpr Duration kStartFloodInterval = std::chrono::milliseconds(30);
 
+// Returns whether over a third of the other links that leave this machine's host are slow.
+bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
+  const std::vector<std::uint16_t>& hosts = state.config.host_indexes;
+  const Topology& topology = state.config.topology;
+  int balance = 0;
+  for (LinkId link = 0; !hosts.empty() && link < state.view.link_capacities.size(); ++link) {
+    const float capacity = state.view.link_capacities[link];
+    if (capacity == 0 || link == stalled_link || hosts[GetSender(link)] != hosts[state.machine] ||
+        hosts[topology.GetEndpoint(link).machine] == hosts[state.machine]) {
+      continue;
+    }
+    balance += capacity < kMaxSlowCapacity ? 2 : -1;
+  }
+  return balance > 0;
+}
+
 }  // namespace
+
+// Any connection behind a congested uplink stalls now and then, and no other link is better.
+void LinkStateFlooder::HandleLinkStalled(Port port) {
+  if (!IsUplinkCongested(state_, MakeLinkId(state_.machine, port))) damper_.RecordStall(port, now_);
+}
 
 void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
   state_.link_states.SetHostAddresses(std::move(addresses));
@@ -35,12 +56,14 @@ void LinkStateFlooder::HandleEpochBegin(const EpochRecord& previous_record) {
   announcer_.HandleEpochBegin(previous_record);
   // The epoch's records may follow at once, so a neighbor whose digest is late gets everything.
   for (Port port = 0; port < kPortCount; ++port) HandleDigest(port, {});
-  damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
+  damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine));
   losses_.HandleEpochBegin();
 }
 
-void LinkStateFlooder::HandleLinkStates(Port port, const LinkStates& message) {
-  for (const LinkState& state : message.states) {
+void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
+  LinkState state;
+  for (Reader reader(encoded_states); !reader.GetRemainingBytes().empty();) {
+    reader.Read(state);
     if (state_.link_states.MergeState(port, state)) ScheduleFlood();
   }
 }
@@ -62,10 +85,19 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetVerifiedSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);
+    if (monitor_.IsStalled(port)) damper_.RecordStall(port, now_);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }
   damper_.UpdateState(local, now_);
   if (state_.link_states.SetLocalState(local)) ScheduleFlood();
+  for (Port port = 0; port < kPortCount; ++port) monitor_.SetRole(port, SelectRole(local, port));
+}
+
+LinkRole LinkStateFlooder::SelectRole(const LinkState& local, Port port) const {
+  const bool is_damped = (((local.held_down_ports | local.probation_ports) >> port) & 1U) != 0;
+  if (is_damped && state_.view.members.GetCount() <= 2) return LinkRole::kIrreplaceable;
+  const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
+  return neighbor.machine == state_.record.root ? LinkRole::kToRoot : LinkRole::kNormal;
 }
 
 void LinkStateFlooder::ScheduleFlood() {
@@ -81,12 +113,13 @@ void LinkStateFlooder::Flood() {
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(
         port, state_.link_states.GetState(neighbor.machine).GetUsableCapacity(neighbor.port));
+    const auto send_message = [&](ByteView message) {
+      transport_.SendToNeighbor(port, message, /*outlives_epoch=*/true);
+    };
     // A neighbor that had the epoch without the link states behind it would evict live members.
-    if (const LinkStates updates = state_.link_states.TakeUpdates(port); !updates.states.empty()) {
-      transport_.SendToNeighbor(port, EncodeControlMessage(updates), /*outlives_epoch=*/true);
-    }
-    if (const Bytes announcement = announcer_.TakeAnnouncement(port); !announcement.empty())
-      transport_.SendToNeighbor(port, announcement, /*outlives_epoch=*/true);
+    state_.link_states.SendUpdates(port, send_message);
+    if (const Bytes message = announcer_.TakeAnnouncement(port); !message.empty())
+      send_message(message);
   }
 }
 

@@ -30,12 +30,12 @@ class LinkStateFlooder {
   void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
-  void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
+  void HandleLinkStalled(Port port);
   void HandleEpochBegin(const EpochRecord& previous_record);
   void HandleViewChanged() { losses_.RecordDetours(); }
   void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }
   // Throws CorruptData.
-  void HandleLinkStates(Port port, const LinkStates& message);
+  void HandleLinkStates(Port port, ByteView encoded_states);
   void HandleDigest(Port port, const LinkStateDigest& digest);
   // As in EpochAnnouncer.
   [[nodiscard]] const EpochRecord* HandleAnnouncement(Port port, EpochAnnouncement announcement) {
@@ -53,6 +53,7 @@ class LinkStateFlooder {
 
  private:
   void ScheduleFlood();
+  [[nodiscard]] LinkRole SelectRole(const LinkState& local, Port port) const;
 
   ClusterState& state_;
   Transport& transport_;

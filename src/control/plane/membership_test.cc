@@ -76,6 +76,15 @@ TEST_F(MembershipTest, MinorityContinuesIfAllOthersAreDead) {
   EXPECT_EQ(machines[1]->state.registry.decided_step_count, 1);
 }
 
+TEST_F(MembershipTest, SecondCandidateOutlastsAnEtcdThatIsTooSlowForTheFirst) {
+  is_store_reachable = false;
+  due_step_count = 1;
+  RunFor(11s);
+  is_store_reachable = true;
+  ASSERT_TRUE(RunUntilSettled());
+  EXPECT_EQ(machines[6]->state.record.root, 1);
+}
+
 TEST_F(MembershipTest, RestartedMinorityNeverContinues) {
   for (MachineId id = 0; id < 7; ++id) StopMachine(id);
   for (const MachineId id : {0, 1}) StartMachine(id);
@@ -321,6 +330,21 @@ TEST_F(SuspicionTest, SuspicionDelaysEpochOnlyWhileItLasts) {
   EXPECT_EQ(ReadHead().epoch, 1);
   machines[GetSender(GetInboundLink(0))]->monitor.RecordReceive(GetPort(GetInboundLink(0)), now);
   RunFor(100ms);
+  EXPECT_EQ(ReadHead().epoch, 2);
+}
+
+TEST_F(SuspicionTest, RootThatNoNeighborHearsIsReplacedAndStaysAMember) {
+  std::unique_ptr<Machine> paused_root = std::move(machines[0]);
+  for (Port port = 0; port < kPortCount; ++port) {
+    EXPECT_EQ(ReadHead().epoch, 1);
+    SuspectNeighbor(config.topology.GetReverseLink(MakeLinkId(0, port)));
+  }
+  RunFor(20ms);
+  EXPECT_EQ(machines[13]->state.record.root, 1);
+  EXPECT_EQ(machines[13]->state.view.members.GetCount(), 27);
+  machines[0] = std::move(paused_root);
+  due_step_count = 3;
+  EXPECT_TRUE(RunUntilSettled());
   EXPECT_EQ(ReadHead().epoch, 2);
 }
 

@@ -14,10 +14,8 @@ constexpr Duration kMinUpdateInterval = 10ms;  // Bounds the root's CPU time on 
 // A round of telemetry uses at most this share of one link, and starts at most once in the
 // interval.
 constexpr double kTelemetryLinkShare = 0.02;
-constexpr Duration kMinTelemetryInterval = 20ms;
 constexpr Duration kTelemetryIntervalPerMachine = 1ms;
 constexpr double kTelemetryBytesPerMachine = 107;
-constexpr Duration kTelemetryTimeout = 400ms;
 
 Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, double link_share) {
   if (config.link_bytes_per_second == 0) return {};
@@ -146,7 +144,7 @@ bool StatusService::IsTelemetryStale(Time now) const {
   return round_step_count_ == 0 || round_capacities_ != state_.view.link_capacities ||
          (round_token_count_ == 0 && state_.registry.totals.token_count > 0) ||
          now - round_time_ >=
-             std::max({kMinTelemetryInterval, member_count * kTelemetryIntervalPerMachine,
+             std::max({kMinUpdateInterval, member_count * kTelemetryIntervalPerMachine,
                        ComputeTransferTime(state_.config, member_count * kTelemetryBytesPerMachine,
                                            kTelemetryLinkShare)});
 }
@@ -167,8 +165,9 @@ void StatusService::StartQuery(bool has_suspected_members, Time now) {
 }
 
 void StatusService::AnswerAsRoot(bool has_suspected_members, Time now) {
-  if (!has_suspected_members && telemetry_.IsRoundOpen() && now < round_time_ + kTelemetryTimeout) {
-    deadline_ = round_time_ + kTelemetryTimeout;
+  const Time telemetry_deadline = round_time_ + kRootTimeout / 2;
+  if (!has_suspected_members && telemetry_.IsRoundOpen() && now < telemetry_deadline) {
+    deadline_ = telemetry_deadline;
     return;
   }
   if (!requests_.empty()) AnswerClients(requests_.size(), BuildRootStatus(now));

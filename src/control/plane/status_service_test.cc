@@ -132,11 +132,10 @@ TEST_F(StatusServiceTest, EvictedMachineGivesNoOldStatusWhileItsLinksReturn) {
   ConnectLink(link);
   stalled_links.insert(config.topology.GetReverseLink(link));
   RunFor(20ms);
-  LinkStates message;
-  for (const auto& machine : machines) {
-    message.states.push_back(machine->state.link_states.GetState(machine->state.machine));
-  }
-  machines[kFarthestMachine]->control.HandleMessage(0, kNoMachine, EncodeControlMessage(message));
+  Bytes message = Encode(ControlMessageType::kLinkStates);
+  for (const auto& machine : machines)
+    Writer(message).Write(machine->state.link_states.GetState(machine->state.machine));
+  machines[kFarthestMachine]->control.HandleMessage(0, kNoMachine, message);
   RunFor(20ms);
   EXPECT_TRUE(GetReplies().empty());
   stalled_links.clear();

@@ -144,7 +144,7 @@ void Transport::HandleFrame(Port port, Epoch epoch, std::span<const ReceivedReco
     const bool is_valid =
         is_member_ && (epoch == epoch_ || type == RecordType::kStepTag || IsStepRecord(type));
     if (type == RecordType::kPadding || (type != RecordType::kLinkMessage && !is_valid)) continue;
-    if (type == RecordType::kLinkMessage || type == RecordType::kEpochMessage) {
+    if (type == RecordType::kLinkMessage) {
       listener_.HandleNeighborMessage(port, records[0].head.subspan(sizeof(RecordHeader)));
     } else if (type == RecordType::kStepTag) {
       tag = ReadHeader<StepTagRecord>(records[0].head).tag;
@@ -211,19 +211,17 @@ std::size_t Transport::GetQueuedBytes(Port port) const {
          (detour == nullptr ? 0 : links_[detour->degraded_port].queue.GetByteCount());
 }
 
-Bytes Transport::MakeDetourPrefix(const Detour& detour) const {
-  const LinkQueue& queue = links_[detour.degraded_port].queue;
-  const std::size_t size =
-      sizeof(RoutedHeader) + detour.path.size() + sizeof(DetourHeader) + queue.GetFrontSize();
+Bytes Transport::MakeDetourPrefix(Port port, std::span<const Port> path, std::uint16_t priority,
+                                  std::size_t record_size) const {
+  const std::size_t size = sizeof(RoutedHeader) + path.size() + sizeof(DetourHeader) + record_size;
   const RoutedHeader routed_header{.header = {RecordType::kRouted, size},
                                    .sender = machine_,
                                    .channel = Channel::kDetour,
-                                   .hop_count = static_cast<std::uint16_t>(detour.path.size()),
+                                   .hop_count = static_cast<std::uint16_t>(path.size()),
                                    .next_hop = 1};
-  const Endpoint neighbor =
-      config_.topology.GetEndpoint(MakeLinkId(machine_, detour.degraded_port));
-  const DetourHeader detour_header{neighbor.port, queue.GetFrontAttributes().priority};
-  return ConcatenateBytes({{ViewAsBytes(routed_header), detour.path, ViewAsBytes(detour_header)}});
+  const DetourHeader detour_header{config_.topology.GetEndpoint(MakeLinkId(machine_, port)).port,
+                                   priority};
+  return ConcatenateBytes({{ViewAsBytes(routed_header), path, ViewAsBytes(detour_header)}});
 }
 
 Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
@@ -246,7 +244,10 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
     const std::size_t run_budget =
         detours_.empty() ? size_limit - std::min(size_limit, builder.GetSize()) : 0;
     RecordRun run = detour == nullptr ? builder.AddRun(queue, run_budget)
-                                      : builder.AddWrappedRecord(MakeDetourPrefix(*detour), queue);
+                                      : builder.AddWrappedRecord(
+                                            MakeDetourPrefix(detour->degraded_port, detour->path,
+                                                             record.priority, queue.GetFrontSize()),
+                                            queue);
     const std::size_t size = builder.GetSize() - std::exchange(counted_bytes, builder.GetSize());
     // Headers and prefixes count with the record that follows them.
     run.GetByteCount(record.category) +=

@@ -9,11 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A heartbeat that is due this soon is sent early. Half of the interval lets a neighbor's heartbeat
-// trigger these, so an idle cluster falls into one phase and wakes up less often.
-constexpr Duration kHeartbeatSlack = LinkMonitor::kHeartbeatInterval / 2;
-constexpr Duration kBaseSilenceTimeout = 600ms;
-constexpr Duration kConfirmationTime = 100ms;
+constexpr Duration kSilenceTimeout = 700ms;
+// The last part of each timeout. It also covers a flood of link states.
+constexpr Duration kConfirmationTime = 60ms;
 // A congested network delays and drops periodic heartbeats. The timeout is at least a multiple of
 // their recent lateness.
 constexpr int kSilenceLatenessFactor = 8;
@@ -22,8 +20,6 @@ constexpr Duration kMaxLateness = 400ms;
 // a multiple of their recent lateness if that is more.
 constexpr Duration kToleratedStall = 260ms;
 constexpr int kSuspicionLatenessFactor = 6;
-// From the start of a suspicion to its confirmation. It covers a flood of link states.
-constexpr Duration kSuspicionTime = 60ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
 // hung, or the network passes only small packets.
 constexpr Duration kMaxStallTime = 30s;
@@ -138,57 +134,67 @@ void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
   }
 }
 
+bool LinkMonitor::Timeout::DetectExpiry(Time deadline, Time now) {
+  confirmation_time =
+      now < deadline ? kNever : std::min(confirmation_time, now + kConfirmationTime);
+  has_expired = now >= confirmation_time;
+  return has_expired;
+}
+
+Time LinkMonitor::Timeout::GetNextCheckTime(Time deadline) const {
+  if (has_expired) return kNever;
+  return IsPending() ? confirmation_time : deadline;
+}
+
 bool LinkMonitor::DetectSilence(Port port, Time now) {
-  Link& link = links_[port];
-  if (now < GetSilenceDeadline(port)) {
-    link.confirmation_time = kNever;
-    return false;
-  }
-  link.confirmation_time = std::min(link.confirmation_time, now + kConfirmationTime);
-  return now >= link.confirmation_time;
+  return links_[port].silence.DetectExpiry(GetSilenceDeadline(links_[port]), now);
 }
 
 bool LinkMonitor::ConfirmSuspicion(Port port, Time now) {
   Link& link = links_[port];
-  if (now >= GetSuspicionDeadline(link)) {
-    link.suspicion =
-        link.suspicion == Suspicion::kNone ? Suspicion::kPending : Suspicion::kConfirmed;
-    link.suspicion_time = now;
-  }
-  return link.session != 0 && link.suspicion == Suspicion::kConfirmed;
+  return link.suspicion.DetectExpiry(GetSuspicionDeadline(link), now) &&
+         link.HasPeriodicHeartbeats();
+}
+
+bool LinkMonitor::IsSuspected(Port port) const {
+  const Link& link = links_[port];
+  return link.session != 0 &&
+         (link.HasPeriodicHeartbeats() ? link.suspicion.IsPending() : link.suspicion.has_expired);
 }
 
 bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
   Link& link = links_[port];
-  if (link.session == 0 || now < link.GetHeartbeatDeadline() - kHeartbeatSlack) {
-    return false;
-  }
+  // Sending up to half an interval early lets a neighbor's heartbeat trigger these, so an idle
+  // cluster falls into one phase and wakes up less often.
+  if (link.session == 0 || now < link.GetHeartbeatDeadline() - kHeartbeatInterval / 2) return false;
   link.last_padding_time = now;
   return true;
 }
 
-// Returns the time at which the link's suspicion reaches its next state.
-Time LinkMonitor::GetSuspicionDeadline(const Link& link) {
-  if (link.session == 0 || link.announced_interval == Duration{} ||
-      link.suspicion == Suspicion::kConfirmed) {
-    return kNever;
-  }
-  if (link.suspicion == Suspicion::kPending) return link.suspicion_time + kSuspicionTime;
-  return link.GetLastInputTime() - kSuspicionTime +
-         std::max(link.announced_interval + kToleratedStall,
-                  kSuspicionLatenessFactor * link.heartbeat_lateness.Get());
+Duration LinkMonitor::GetLateness(const Link& link) {
+  return link.role == LinkRole::kIrreplaceable ? kMaxLateness : link.heartbeat_lateness.Get();
 }
 
-Time LinkMonitor::GetSilenceDeadline(Port port) const {
-  const Link& link = links_[port];
+Duration LinkMonitor::GetRecordTime(const Link& link) const {
+  if (nominal_rate_ == 0) return {};
+  return ConvertToDuration(kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity));
+}
+
+Time LinkMonitor::GetSuspicionDeadline(const Link& link) const {
   if (link.session == 0) return kNever;
-  Duration timeout =
-      std::max(kBaseSilenceTimeout, kSilenceLatenessFactor * link.heartbeat_lateness.Get());
-  if (nominal_rate_ > 0) {
-    const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
-    timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  if (link.HasPeriodicHeartbeats()) {
+    return link.GetLastInputTime() - kConfirmationTime +
+           std::max(link.announced_interval + kToleratedStall,
+                    kSuspicionLatenessFactor * GetLateness(link));
   }
-  return link.GetLastInputTime() + timeout;
+  if (link.role != LinkRole::kToRoot) return kNever;
+  return link.GetLastInputTime() + kHeartbeatInterval + kConfirmationTime + GetRecordTime(link);
+}
+
+Time LinkMonitor::GetSilenceDeadline(const Link& link) const {
+  if (link.session == 0) return kNever;
+  return link.GetLastInputTime() + GetRecordTime(link) +
+         std::max(kSilenceTimeout - kConfirmationTime, kSilenceLatenessFactor * GetLateness(link));
 }
 
 Time LinkMonitor::GetNextDeadline() const {
@@ -197,9 +203,9 @@ Time LinkMonitor::GetNextDeadline() const {
     const Link& link = links_[port];
     if (link.session == 0) continue;
     if (link.is_rate_probe_due) return {};
-    deadline = std::min(
-        {deadline, link.GetHeartbeatDeadline(), GetSuspicionDeadline(link),
-         link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});
+    deadline = std::min({deadline, link.GetHeartbeatDeadline(),
+                         link.suspicion.GetNextCheckTime(GetSuspicionDeadline(link)),
+                         link.silence.GetNextCheckTime(GetSilenceDeadline(link))});
   }
   return deadline;
 }

@@ -9,6 +9,12 @@
 
 namespace hulmesh {
 
+enum class LinkRole : std::uint8_t {
+  kNormal,
+  kToRoot,  // It is suspected also within a host. That moves the root's role, and closes no link.
+  kIrreplaceable,  // It keeps failing, and no step commits without it. It has the longest timeouts.
+};
+
 // Measures the rate and the liveness of one machine's links. A link needs no echo: the receiver of
 // a silent direction closes the connection, and a new one needs a two-way handshake.
 //
@@ -21,6 +27,10 @@ class LinkMonitor {
   static constexpr std::size_t kSampleBytes = 512;
   // Fills a packet of any network, so that it stalls on a path that drops large packets.
   static constexpr std::size_t kMtuProbeBytes = 16 << 10;
+  // A link is stalled below both this fraction of its nominal rate and this rate in bytes per
+  // second. That is three segments; TCP delivers more unless its retransmission timeouts repeat.
+  static constexpr double kMaxStalledFraction = 0.01;
+  static constexpr double kMaxStalledRate = 4'500;
   // The longest time between two frames on a link.
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
@@ -50,6 +60,7 @@ class LinkMonitor {
   [[nodiscard]] Duration GetSchedulingAllowance() const;
   // Takes the neighbor's measurement; a slow link needs longer for one record.
   void SetInboundCapacity(Port port, float capacity);
+  void SetRole(Port port, LinkRole role) { links_[port].role = role; }
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
@@ -59,32 +70,35 @@ class LinkMonitor {
   }
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
+  [[nodiscard]] bool IsStalled(Port port) const {
+    return GetCapacity(port) < kMaxStalledFraction &&
+           GetCapacity(port) * nominal_rate_ < kMaxStalledRate;
+  }
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
   [[nodiscard]] Time GetLastReceiveTime(Port port) const { return links_[port].last_receive_time; }
   // Only such a link has periodic heartbeats.
   [[nodiscard]] bool IsBetweenHosts(Port port) const {
-    return links_[port].announced_interval != Duration{};
+    return links_[port].HasPeriodicHeartbeats();
   }
   // Returns true if the connection has missed several heartbeats, whatever has bypassed it.
   [[nodiscard]] bool IsInputStalled(Port port, Time now) const {
     return links_[port].session != 0 &&
            now >= links_[port].last_receive_time + 3 * kHeartbeatInterval;
   }
-  // Returns true if the silence timeout has expired, and DetectSilence has not seen that yet.
+  // Returns true if a timeout has expired, and DetectSilence or ConfirmSuspicion has not seen that.
   [[nodiscard]] bool IsSilenceCheckDue(Port port, Time now) const {
-    return links_[port].confirmation_time == kNever && now >= GetSilenceDeadline(port);
+    const Link& link = links_[port];
+    return (!link.silence.IsPending() && now >= GetSilenceDeadline(link)) ||
+           (!link.suspicion.IsPending() && now >= GetSuspicionDeadline(link));
   }
-  // Returns true if the link has failed. The first call after the timeout does not, because the
-  // caller may have been descheduled since it read its input.
+  // Returns true if the link has failed.
   [[nodiscard]] bool DetectSilence(Port port, Time now);
-  // Starts a suspicion if one is due. Returns true if it has lasted long enough for the neighbor's
-  // other neighbors to have reported theirs.
+  // Starts a suspicion if one is due. Returns true if it may close the link, since it has lasted
+  // long enough for the neighbor's other neighbors to have reported theirs.
   [[nodiscard]] bool ConfirmSuspicion(Port port, Time now);
-  [[nodiscard]] bool IsSuspected(Port port) const {
-    return links_[port].session != 0 && links_[port].suspicion != Suspicion::kNone;
-  }
+  [[nodiscard]] bool IsSuspected(Port port) const;
   // Returns true, once, when a heartbeat or a probe is due.
   [[nodiscard]] bool TakeHeartbeat(Port port, Time now);
   // Returns true, once, after the inbound direction has become degraded. Traffic then avoids both
@@ -93,13 +107,20 @@ class LinkMonitor {
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
-  enum class Suspicion : std::uint8_t { kNone, kPending, kConfirmed };
+  // Expires only at a second check after its deadline, because the caller may have been descheduled
+  // since it read its input.
+  struct Timeout {
+    [[nodiscard]] bool IsPending() const { return confirmation_time != kNever; }
+    [[nodiscard]] bool DetectExpiry(Time deadline, Time now);
+    [[nodiscard]] Time GetNextCheckTime(Time deadline) const;
+
+    Time confirmation_time = kNever;
+    bool has_expired = false;
+  };
 
   struct Link {
-    void ClearSilence() {
-      confirmation_time = kNever;
-      suspicion = Suspicion::kNone;
-    }
+    void ClearSilence() { silence = suspicion = {}; }
+    [[nodiscard]] bool HasPeriodicHeartbeats() const { return announced_interval != Duration{}; }
     [[nodiscard]] Time GetLastInputTime() const {
       return std::max(last_receive_time, last_heartbeat_time);
     }
@@ -116,18 +137,21 @@ class LinkMonitor {
     Time last_heartbeat_time{};
     Time last_stall_time{};  // Of the neighbor's event loop.
     Time last_send_time{};
-    Time last_padding_time{};         // When TakeHeartbeat last returned true.
-    Time confirmation_time = kNever;  // Of an expired silence timeout.
-    Suspicion suspicion = Suspicion::kNone;
-    Time suspicion_time{};
+    Time last_padding_time{};  // When TakeHeartbeat last returned true.
+    Timeout silence;
+    Timeout suspicion;
+    LinkRole role = LinkRole::kNormal;
     InterfaceCounters sample_start;
     float capacity = 1;
     float inbound_capacity = 1;
     bool is_rate_probe_due = false;
   };
 
-  [[nodiscard]] static Time GetSuspicionDeadline(const Link& link);
-  [[nodiscard]] Time GetSilenceDeadline(Port port) const;
+  [[nodiscard]] static Duration GetLateness(const Link& link);
+  // Returns the time for which the link can be silent because it transmits a large record.
+  [[nodiscard]] Duration GetRecordTime(const Link& link) const;
+  [[nodiscard]] Time GetSuspicionDeadline(const Link& link) const;
+  [[nodiscard]] Time GetSilenceDeadline(const Link& link) const;
 
   double nominal_rate_;
   float forwarding_capacity_ = 1;

@@ -47,7 +47,7 @@ TEST(LinkMonitorTest, DropsSuspicionWhenLateProcessReadsItsInput) {
   monitor.RecordReceive(0, 6s);
   EXPECT_FALSE(monitor.DetectSilence(0, 7s));
   monitor.RecordHeartbeat(kSession, 8s);
-  EXPECT_EQ(FindDetectionTime(monitor, 9s, kSession + 2), 9s + 100ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 9s, kSession + 2), 9s + 60ms);
 }
 
 TEST(LinkMonitorTest, CountsOwnPauseOnceAndNotAsSilence) {
@@ -111,8 +111,8 @@ TEST(LinkMonitorTest, GivesUpSoonerOnSilentConnectionWhileNeighborsLoopRuns) {
   const auto find_detection_time = [](Time stall_end) {
     LinkMonitor monitor = MakeConnectedMonitor();
     Time now{};
-    for (; !monitor.DetectSilence(0, now); now += 50ms) {
-      monitor.RecordHeartbeat(kSession, now, 50ms, /*is_loop_running=*/now > stall_end);
+    for (; !monitor.DetectSilence(0, now); now += 20ms) {
+      monitor.RecordHeartbeat(kSession, now, 20ms, /*is_loop_running=*/now > stall_end);
     }
     return now;
   };
@@ -127,12 +127,39 @@ TEST(LinkMonitorTest, SuspectsNoLinkWithoutPeriodicHeartbeats) {
   EXPECT_FALSE(monitor.IsSuspected(0));
 }
 
+TEST(LinkMonitorTest, SuspectsLocalRootEarlyWithoutClosingItsLink) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  monitor.SetRole(0, LinkRole::kToRoot);
+  Time now{};
+  for (; !monitor.IsSuspected(0); now += 10ms) ASSERT_FALSE(monitor.ConfirmSuspicion(0, now));
+  EXPECT_EQ(now - 10ms, 320ms);
+  EXPECT_EQ(FindDetectionTime(monitor, now, kSession + 2), 700ms);
+}
+
+TEST(LinkMonitorTest, GivesIrreplaceableLinkTheLongestTimeout) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  monitor.SetRole(0, LinkRole::kIrreplaceable);
+  EXPECT_EQ(FindDetectionTime(monitor, {}, kSession + 2), 3260ms);
+}
+
+TEST(LinkMonitorTest, SchedulingAllowanceFollowsAbnormalDelaysUpToALimitAndDecays) {
+  LinkMonitor monitor(0);
+  monitor.RecordSchedulingDelay(100ms, 1s);
+  EXPECT_EQ(monitor.GetSchedulingAllowance(), 0s);
+  monitor.RecordSchedulingDelay(350ms, 2s);
+  EXPECT_EQ(monitor.GetSchedulingAllowance(), 1s);
+  monitor.RecordSchedulingDelay(1min, 2min);
+  EXPECT_EQ(monitor.GetSchedulingAllowance(), 8s);
+  for (Time now = 2min; now <= 2min + 15s; now += 1s) monitor.RecordSchedulingDelay({}, now);
+  EXPECT_EQ(monitor.GetSchedulingAllowance(), 0s);
+}
+
 TEST(LinkMonitorTest, ExtendsTimeoutsForAWhileAfterLostOrLateHeartbeats) {
   LinkMonitor monitor = MakeConnectedMonitor();
   RecordPeriodicHeartbeats(monitor, 0s, 240ms, 240ms);
   RecordPeriodicHeartbeats(monitor, 280ms, 2s, 40ms);
   EXPECT_EQ(FindSuspicionTime(monitor, 2s), 2s + 1200ms);
-  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 1700ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 1660ms);
 
   LinkMonitor recovered_monitor = MakeConnectedMonitor();
   RecordPeriodicHeartbeats(recovered_monitor, 0s, 240ms, 240ms);

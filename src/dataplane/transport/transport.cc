@@ -1,4 +1,5 @@
-// Queueing and routing of records. The framing methods of Transport are in framing.cc.
+// Queueing and routing of records. The framing methods of Transport are in framing.cc, and those
+// of tunnels in tunnel.cc.
 #include "dataplane/transport/transport.h"
 
 #include <utility>
@@ -8,6 +9,10 @@ namespace {
 
 ByteCategory GetCategory(Channel channel) {
   return channel == Channel::kControl ? ByteCategory::kControl : ByteCategory::kStorage;
+}
+
+bool IsOrdered(Channel channel) {
+  return channel != Channel::kBackup && channel != Channel::kDetour;
 }
 
 // Classifies a routed record that is not a detour.
@@ -47,17 +52,21 @@ void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
   if (!std::exchange(is_member_, is_member)) admission_epoch_ = epoch_;
   link_costs_ = GetControlLinkCosts(config_.topology, record);
   unicast_paths_.reset();
+  view_costs_.clear();
   for (Port port = 0; port < kPortCount; ++port) {
     Link& link = links_[port];
     link.is_in_epoch =
         is_member && link.is_connected && link_costs_[MakeLinkId(machine_, port)] != 0;
     link.queue.EndEpoch(/*keeps_streams=*/link.is_in_epoch);
+    link.sequences = {};
+    link.tunnel_path.clear();
   }
   detours_.clear();
   local_messages_.clear();
 }
 
 void Transport::SetView(const NetworkView& view) {
+  UpdateTunnels(view);
   if (config_.policy != Policy::kAdaptive) return;
   detours_ = FindDetours(config_.topology, view, machine_);
   for (Port port = 0; port < kPortCount; ++port) {
@@ -76,13 +85,14 @@ void Transport::SendPadding(Port port, std::size_t size) {
 void Transport::SendToNeighbor(Port port, ByteView message, bool outlives_epoch) {
   const RecordHeader header(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
                             sizeof(RecordHeader) + message.size());
-  Enqueue(port, {.outlives_epoch = outlives_epoch, .wakes_receiver = !outlives_epoch},
-          {ViewAsBytes(header), message});
+  if (outlives_epoch)
+    return Enqueue(port, {.outlives_epoch = true}, {ViewAsBytes(header), message});
+  EnqueueInOrder(port, {.wakes_receiver = true}, {ViewAsBytes(header), message});
 }
 
 void Transport::SendAdvisoryMessage(Port port, ByteView message) {
   const RecordHeader header(RecordType::kEpochMessage, sizeof(RecordHeader) + message.size());
-  Enqueue(port, {}, {ViewAsBytes(header), message});
+  EnqueueInOrder(port, {}, {ViewAsBytes(header), message});
 }
 
 void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,
@@ -108,9 +118,9 @@ void Transport::SendRouted(Channel channel, MachineId destination, std::span<con
   }
   std::vector<Port> shortest_path;
   if (path.empty()) {
-    if (!unicast_paths_) unicast_paths_.emplace(config_.topology, link_costs_, machine_);
-    if (!unicast_paths_->IsReachable(destination)) return;
-    shortest_path = unicast_paths_->GetPath(destination);
+    const PathTree& paths = GetPaths(IsOrdered(channel));
+    if (!paths.IsReachable(destination)) return;
+    shortest_path = paths.GetPath(destination);
     path = shortest_path;
   }
   const std::size_t size = sizeof(RoutedHeader) + path.size() + prefix.size() + message.size();
@@ -162,13 +172,28 @@ void Transport::DeliverLocalMessages() {
   }
 }
 
-void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records,
-                              StepStream* stream) {
-  const RecordType type = records[0].GetType();
+RecordAttributes Transport::ClassifyRecord(ByteView record) {
+  RecordAttributes attributes;
+  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
   if (type == RecordType::kRouted) {
-    HandleRouted(records[0].head, stream);
-    return;
+    ClassifyRouted(ReadHeader<RoutedHeader>(record).channel, GetRoutedContent(record), attributes);
+  } else if (type == RecordType::kEpochMessage) {
+    attributes.wakes_receiver = true;
+  } else {
+    attributes.traffic_class = TrafficClass::kStep;
+    attributes.category =
+        type == RecordType::kDispatch ? ByteCategory::kDispatch : ByteCategory::kCombine;
   }
+  return attributes;
+}
+
+void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records,
+                              StepStream* stream, std::optional<std::uint16_t> number) {
+  const RecordType type = records[0].GetType();
+  if (type == RecordType::kRouted && !IsOrdered(ReadHeader<RoutedHeader>(records[0].head).channel))
+    return HandleRouted(records[0].head, stream);
+  if (type == RecordType::kRouted || type == RecordType::kEpochMessage)
+    return DeliverInOrder(port, records[0].head, number);
   Require<CorruptData>(IsStepRecord(type), "record type={} is invalid here",
                        static_cast<int>(type));
   if (stream != nullptr) step_handler_->HandleStepRecords(*stream, port, records);
@@ -193,13 +218,13 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
     listener_.HandleUnicast(header.channel, header.sender, content);
     return;
   }
-  const Port arrival_port = ReadHeader<DetourHeader>(content).arrival_port;
+  const auto detour = ReadHeader<DetourHeader>(content);
   content = content.subspan(sizeof(DetourHeader));
   const ByteView inner = TakeRecord(content);
   const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
                          ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
-  Require<CorruptData>(arrival_port < kPortCount && !is_nested, "detour is malformed");
-  HandleRecords(arrival_port, {{SplitRecord(inner)}}, stream);
+  Require<CorruptData>(detour.arrival_port < kPortCount && !is_nested, "detour is malformed");
+  HandleRecords(detour.arrival_port, {{SplitRecord(inner)}}, stream, +detour.priority);
 }
 
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
@@ -208,23 +233,19 @@ void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView conte
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
   RecordAttributes record;
   if (header.channel == Channel::kDetour) {
-    record.priority = ReadHeader<DetourHeader>(content).priority;
-    const ByteView inner = content.subspan(sizeof(DetourHeader));
-    const RecordType type = ReadHeader<RecordHeader>(inner).GetType();
-    if (type == RecordType::kRouted) {
-      ClassifyRouted(Channel::kBackup, GetRoutedContent(inner), record);
-      record.allows_detour = false;
-    } else {
+    const std::uint16_t priority = ReadHeader<DetourHeader>(content).priority;
+    record = ClassifyRecord(content.subspan(sizeof(DetourHeader)));
+    record.allows_detour = false;
+    if (record.category == ByteCategory::kDispatch || record.category == ByteCategory::kCombine) {
       if (stream == nullptr) return;
-      record.traffic_class = TrafficClass::kStep;
-      record.category =
-          type == RecordType::kDispatch ? ByteCategory::kDispatch : ByteCategory::kCombine;
+      record.priority = priority;
       record.stream = stream;
     }
   } else {
     ClassifyRouted(header.channel, content, record);
   }
-  Enqueue(port, record, {ViewAsBytes(header), path, content, suffix});
+  const RecordParts parts{ViewAsBytes(header), path, content, suffix};
+  IsOrdered(header.channel) ? EnqueueInOrder(port, record, parts) : Enqueue(port, record, parts);
 }
 
 }  // namespace hulmesh

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "dataplane/transport/detours.h"
@@ -68,7 +69,7 @@ class Transport {
   void HandleLinkDown(Port port);
   // Drops the messages of the previous epoch, and the step records of the links that it omits.
   void BeginEpoch(const EpochRecord& record, bool is_member);
-  // Starts or stops detours around this machine's degraded links.
+  // Starts or stops the detours and tunnels around this machine's degraded links.
   void SetView(const NetworkView& view);
 
   void SendPadding(Port port, std::size_t size);
@@ -105,8 +106,20 @@ class Transport {
   [[nodiscard]] const LinkByteCounts& GetByteCounts(Port port) const { return links_[port].counts; }
 
  private:
+  // The messages of one link and traffic class in this epoch, without backups.
+  struct Sequence {
+    std::uint16_t sent_count = 0;
+    std::uint16_t received_count = 0;
+    std::map<std::uint16_t, Bytes> early_records;  // By number.
+  };
   struct Link {
+    [[nodiscard]] Sequence& GetSequence(TrafficClass traffic_class) {
+      return sequences[traffic_class == TrafficClass::kBulk ? 1 : 0];
+    }
+
     LinkQueue queue;
+    std::array<Sequence, 2> sequences;
+    std::vector<Port> tunnel_path;  // To the neighbor; empty until the link is slow in this epoch.
     LinkByteCounts counts;
     float capacity = 1;                    // In the last view.
     std::size_t detoured_token_bytes = 0;  // Since the last view.
@@ -120,8 +133,17 @@ class Transport {
 
   void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
                const HashedBytes& payload = {});
-  // Takes one routed record or consecutive step records. `stream` is their step, or nullptr.
-  void HandleRecords(Port port, std::span<const ReceivedRecord> records, StepStream* stream);
+  // Returns the attributes of an epoch message, a step record or a routed record, without a stream.
+  [[nodiscard]] static RecordAttributes ClassifyRecord(ByteView record);
+  void UpdateTunnels(const NetworkView& view);
+  // Only the paths of ordered messages must stay the same within an epoch.
+  [[nodiscard]] const PathTree& GetPaths(bool is_ordered);
+  void EnqueueInOrder(Port port, const RecordAttributes& attributes, RecordParts parts);
+  // `number` is set for a record from a tunnel.
+  void DeliverInOrder(Port port, ByteView record, std::optional<std::uint16_t> number);
+  // Takes one message or consecutive step records. `stream` is their step, or nullptr.
+  void HandleRecords(Port port, std::span<const ReceivedRecord> records, StepStream* stream,
+                     std::optional<std::uint16_t> number = std::nullopt);
   // Hands the records of one frame to their consumers.
   void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
   void HandleRouted(ByteView record, StepStream* stream);
@@ -135,8 +157,10 @@ class Transport {
   [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;
   // Returns the detour through `port` whose record should be sent before the port's own.
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
-  // Returns the bytes that turn the front record of the degraded link into a routed record.
-  [[nodiscard]] Bytes MakeDetourPrefix(const Detour& detour) const;
+  // Returns the bytes that turn a record for `port` into a routed one, which takes `path`.
+  // `priority` is that of a step record, or the number of a message.
+  [[nodiscard]] Bytes MakeDetourPrefix(Port port, std::span<const Port> path,
+                                       std::uint16_t priority, std::size_t record_size) const;
   void CountSentBytes(Port port, const RecordAttributes& first_record, RecordRun run);
 
   const ClusterConfig& config_;
@@ -149,6 +173,8 @@ class Transport {
   std::array<Link, kPortCount> links_;
   std::vector<std::uint8_t> link_costs_;
   std::optional<PathTree> unicast_paths_;  // Computed on first use in an epoch.
+  std::vector<std::uint8_t> view_costs_;   // Empty unless a link of the latest view is slow.
+  std::optional<PathTree> view_paths_;     // By those costs, and computed on first use.
   std::vector<Detour> detours_;
   std::list<StepStream> streams_;               // In the order of their opening.
   std::uint64_t closed_stream_generation_ = 0;  // Changes when StepStream pointers become invalid.

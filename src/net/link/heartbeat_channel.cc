@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 
 // Within a host no frame is lost, so a datagram is needed only if the next frame is overdue.
 constexpr Duration kOverdueTime = LinkMonitor::kHeartbeatInterval + 20ms;
-// The event loop spends a system call on the timer only to postpone it by at least this much.
-constexpr Duration kMinPostponement = 50ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
 constexpr const char* kThreadName = "heartbeat";
@@ -68,7 +66,8 @@ void HeartbeatChannel::SetRemoteAddresses(const PortAddresses& addresses) {
 void HeartbeatChannel::SetLinkState(Port port, std::uint32_t session, Time last_send_time) {
   links_[port].session.store(session, std::memory_order_relaxed);
   links_[port].last_send_time.store(last_send_time, std::memory_order_relaxed);
-  const Time threshold_time = wake_time_.load() + kMinPostponement;
+  // A shorter postponement is not worth a system call.
+  const Time threshold_time = wake_time_.load() + kActiveInterval;
   if (last_send_time + kOverdueTime < threshold_time) return;
   Time due_time = kNever;
   for (Port index = 0; index < kPortCount; ++index) {

@@ -2,23 +2,23 @@
 
 #include <utility>
 
+#include "dataplane/transport/link_monitor.h"
+
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kCheckInterval = 1s;
-constexpr Duration kMaxStallTime = 5s;  // Several of the longest retransmission timeouts.
-constexpr double kMinFraction = 0.01;
+constexpr Duration kMaxStallTime = 5s;         // Several of the longest retransmission timeouts.
 constexpr double kMinUnlimitedRate = 125'000;  // 1 Mbit/s.
-// Three segments a second. TCP delivers more unless its retransmission timeouts repeat.
-constexpr double kMaxBackoffRate = 4'500;
-constexpr Duration kMinBackoffTime = 3s;
+constexpr int kMinBackoffCount = 3;
 
 }  // namespace
 
 ProgressChecker::ProgressChecker(double nominal_rate)
-    : min_rate_(nominal_rate > 0 ? kMinFraction * nominal_rate : kMinUnlimitedRate) {}
+    : min_rate_(nominal_rate > 0 ? LinkMonitor::kMaxStalledFraction * nominal_rate
+                                 : kMinUnlimitedRate) {}
 
 bool ProgressChecker::DetectStall(const TcpCounters& counters, std::uint64_t written_bytes,
                                   Time now) {
@@ -36,10 +36,12 @@ bool ProgressChecker::DetectStall(const TcpCounters& counters, std::uint64_t wri
     // A receiver that is paused or waits for a CPU closes its window.
     const bool is_receiver_late =
         10 * (counters.receiver_limited_time - start.receiver_limited_time) > elapsed_time;
-    if (static_cast<double>(interval_bytes) < kMaxBackoffRate * ConvertToSeconds(interval))
+    if (static_cast<double>(interval_bytes) <
+        LinkMonitor::kMaxStalledRate * ConvertToSeconds(interval))
       backlog_->backoff_time += interval;
     if (is_slow && !is_receiver_late)
-      return elapsed_time >= kMaxStallTime && backlog_->backoff_time >= kMinBackoffTime;
+      return elapsed_time >= kMaxStallTime &&
+             backlog_->backoff_time >= kMinBackoffCount * kCheckInterval;
   }
   backlog_ = {now, counters, written_bytes};
   return false;

@@ -109,9 +109,10 @@ void RateEstimator::MeasureBacklog(const Observation& observation) {
   const Observation start = *backlog_start_;
   const TcpCounters& counters = observation.counters;
   const Duration elapsed_time = observation.time - start.time;
-  // An outage of any length yields one sample.
+  // An outage of any length yields one sample. A very slow link gets coarse ones.
+  const std::uint64_t min_bytes = elapsed_time < kSampleLifetime / 2 ? GetSampleBytes() : 1;
   if (elapsed_time < kSampleTime + 2 * counters.min_round_trip_time ||
-      counters.acknowledged_bytes < start.counters.acknowledged_bytes + GetSampleBytes()) {
+      counters.acknowledged_bytes < start.counters.acknowledged_bytes + min_bytes) {
     return;
   }
   backlog_start_ = observation;

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "io/tcp_socket.h"
+#include "topology/network_view.h"
 
 namespace hulmesh {
 
@@ -31,6 +32,10 @@ class RateEstimator {
 
   // Returns the fraction of the nominal rate: exactly 1 unless the link is clearly slower.
   [[nodiscard]] double GetFraction() const;
+  // True while a backlog has lately drained at under kMaxSlowCapacity. That ends before a probe.
+  [[nodiscard]] bool IsCongested(Time now) const {
+    return samples_[2] < kMaxSlowCapacity && (backlog_start_ || now < probe_time_ - kSampleTime);
+  }
   // Returns the bytes of a probe, once, when one is due.
   [[nodiscard]] std::size_t TakeProbeBytes(Time now);
   // Returns the time for the next RecordCounters, if a slow link's recovery could be missed later.

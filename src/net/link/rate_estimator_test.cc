@@ -60,6 +60,17 @@ TEST_F(RateEstimatorTest, MeasuresSlowPathThatQueuesEverything) {
   EXPECT_NEAR(estimator_.GetFraction(), 0.1, 0.005);
 }
 
+TEST_F(RateEstimatorTest, IsCongestedFromASlowBacklogUntilTheNextProbe) {
+  Run(1s, 2, 0.5);
+  EXPECT_FALSE(estimator_.IsCongested(now_));
+  Run(500ms, 2, 0.1);
+  EXPECT_TRUE(estimator_.IsCongested(now_));
+  while (counters_.unsent_bytes > 0) Run(kRoundTime, 0, 0.1);
+  for (; estimator_.IsCongested(now_); now_ += kRoundTime)
+    ASSERT_EQ(estimator_.TakeProbeBytes(now_), 0);
+  EXPECT_GT(estimator_.TakeProbeBytes(now_ + RateEstimator::kSampleTime), 0);
+}
+
 TEST_F(RateEstimatorTest, IgnoresIsolatedOutages) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_GT(Run(600ms, 0.5, 0), 0.99);

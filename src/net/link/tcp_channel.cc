@@ -41,9 +41,11 @@ void TcpChannel::HandleDisconnection() {
   if (estimator_) {
     estimator_.emplace(nominal_rate_);
     group_->rate_fraction = 1;
+    group_->is_congested = false;
   }
   progress_ = ProgressChecker(nominal_rate_);
   kernel_queue_bytes_ = 0;
+  replaced_algorithm_.clear();
 }
 
 void TcpChannel::Update(Time now) {
@@ -53,7 +55,22 @@ void TcpChannel::Update(Time now) {
   member_->SetWrittenBytes(socket.GetWrittenBytes());
   if (estimator_ && (group_->HasUnacknowledgedBytes() || now >= estimator_->GetNextDeadline()))
     MeasureRate();
+  if (estimator_) group_->is_congested = estimator_->IsCongested(now);
   LimitKernelQueue();
+  SelectCongestionControl();
+}
+
+// BBR does not yield to loss. Behind a congested uplink, some of its connections starve the others,
+// which then count as stalled. Measurements: journal/packet-loss.md.
+void TcpChannel::SelectCongestionControl() {
+  const FileDescriptor& socket = connection_.socket.GetDescriptor();
+  if (group_->is_congested == !replaced_algorithm_.empty()) return;
+  if (replaced_algorithm_.empty()) {
+    replaced_algorithm_ = GetCongestionControl(socket);
+    RequestCongestionControl(socket, "reno");
+  } else {
+    RequestCongestionControl(socket, std::exchange(replaced_algorithm_, {}));
+  }
 }
 
 void TcpChannel::MeasureRate() {

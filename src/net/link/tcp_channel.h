@@ -46,6 +46,7 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] double GetRate() const { return nominal_rate_ * group_->rate_fraction; }
   void MeasureRate();
   void LimitKernelQueue();
+  void SelectCongestionControl();
 
   LinkConnection& connection_;
   double nominal_rate_;
@@ -56,6 +57,7 @@ class TcpChannel final : public LinkChannel {
   ProgressChecker progress_{nominal_rate_};
   std::optional<RateEstimator> estimator_;  // Only in the node's channel.
   std::size_t kernel_queue_bytes_ = 0;      // The limit that the present socket has, or 0.
+  std::string replaced_algorithm_;          // Empty unless the socket uses Reno for a congestion.
 };
 
 }  // namespace hulmesh

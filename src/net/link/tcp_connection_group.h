@@ -42,7 +42,8 @@ class TcpConnectionGroup {
   [[nodiscard]] bool HasUnacknowledgedBytes();
   [[nodiscard]] Totals ReadTotals();
 
-  std::atomic<double> rate_fraction = 1;  // As in RateEstimator.
+  std::atomic<double> rate_fraction = 1;  // Both as in RateEstimator.
+  std::atomic<bool> is_congested = false;
 
  private:
   std::mutex mutex_;  // Guards the following, and the sockets and counters of the members.

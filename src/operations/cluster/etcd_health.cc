@@ -137,8 +137,8 @@ std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(const StateDirectory& state
     const auto duration = MeasureSyncDuration(state_directory, deployment, leader->member);
     if (duration >= kFastResponseTimeout) {
       leader->error = fmt::format("its disk takes {:.1f} s for a sync", duration.count());
-      return members;
     }
+    return members;
   }
   // A follower is not at fault if the leader is slow too.
   const auto fails_alone = [&](const EtcdMemberHealth& health) {

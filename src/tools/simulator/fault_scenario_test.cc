@@ -1,7 +1,6 @@
 // Scripted schedules of the faults that once lost results or gave wrong ones. Unlike a campaign's
 // seed, a script keeps its meaning when the timing changes. All checkers judge each run.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "hulmesh/types.h"
@@ -774,7 +773,7 @@ TEST_P(FaultScenarioTest, ReportsModelMismatchToARankThatAwaitsItsJobsStart) {
   CheckRecovery();
 }
 
-// An expected failure (NW81): each restart of machine 2 causes an epoch, which restarts the step.
+// NW81: an epoch for each restart of machine 2 would restart the commit.
 // The steps must commit with each seed; with a few seeds they do by chance.
 TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
   std::vector<int> commit_counts;
@@ -791,10 +790,27 @@ TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
       scheduler.RunFor(1500ms);
     }));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(std::ranges::min(commit_counts), 10), "commit_counts");
+  EXPECT_GE(std::ranges::min(commit_counts), 10);
 }
 
-// An expected failure (NW82): each step needs the root for longer than it runs between two pauses.
+TEST(CrashLoopTest, CommitsStepsWhileTwoMachinesAreInAlternatingCrashLoops) {
+  Scheduler scheduler(0, nullptr);
+  const RandomSetup setup = MakeLongRoundTripSetup("3x3x1");
+  CheckedRun run(scheduler, setup);
+  run.AwaitHealthyCluster();
+  run.launcher.StartMissingProcesses();
+  run.AwaitCompleteSteps();
+  const int commit_count = CountCommitsDuringFaults(run, [&] {
+    for (const MachineId machine : {4, 8}) {
+      run.cluster.KillMachine(machine);
+      run.cluster.StartMachine(machine);
+      scheduler.RunFor(750ms);
+    }
+  });
+  EXPECT_GE(commit_count, 10);
+}
+
+// NW82: each step needs the root for longer than it runs between two pauses.
 TEST_P(FaultScenarioTest, CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly) {
   StartRun(MakeLongRoundTripSetup("2x1x1"));
   const int commit_count = CountCommitsDuringFaults(*run_, [&] {
@@ -803,7 +819,7 @@ TEST_P(FaultScenarioTest, CommitsStepsWhileTheRootOfTwoMembersIsPausedRepeatedly
     GetCluster().SetPaused(0, false);
     scheduler_.RunFor(700ms);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_count, 10), "commit_count");
+  EXPECT_GE(commit_count, 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));

@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include "control/plane/testing/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Machine 0 of a ring waits for a step. Only the test lets its link on port 0 deliver.
+class LinkProberTest : public testing::Test, public TestCluster {
+ protected:
+  static constexpr LinkId kLink = MakeLinkId(0, 0);
+
+  LinkProberTest() : TestCluster(MakeTorus({4, 1, 1})) {
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+  }
+
+  void RunSteps(Duration step_time) {
+    for (int count = 0; count < 4; ++count) {
+      RunFor(step_time);
+      due_step_count = 1;
+      ASSERT_TRUE(RunUntilSettled());
+    }
+    machines[0]->facts.has_step_in_flight = true;
+  }
+  [[nodiscard]] bool IsReported() const {
+    return (machines[0]->state.link_states.GetState(0).unresponsive_ports & 1U) != 0;
+  }
+  // Returns the time until machine 0 reports the link, which is silent from now on.
+  Duration MeasureReportDelay() {
+    const Time start_time = now;
+    stalled_links.insert(kLink);
+    EXPECT_TRUE(RunUntil([&] { return IsReported(); }));
+    return now - start_time;
+  }
+};
+
+TEST_F(LinkProberTest, ReportsSilentLinkWithinMillisecondsBesideShortSteps) {
+  RunSteps(1ms);
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
+TEST_F(LinkProberTest, TimeoutFollowsALongStep) {
+  RunSteps(5s);
+  EXPECT_NEAR(ConvertToSeconds(MeasureReportDelay()), 5 + 5, 0.1);  // Silence, and the timeout.
+}
+
+TEST_F(LinkProberTest, TimeoutFollowsALongRoundTripButNotOnePause) {
+  RunSteps(1ms);
+  const auto delay_probe = [&] {
+    stalled_links.insert(kLink);
+    RunFor(300ms);
+    stalled_links.clear();
+    RunFor(kTick);
+    stalled_links.insert(kLink);
+    RunFor(2 * kTick);
+    EXPECT_FALSE(IsReported());
+  };
+  delay_probe();
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+  delay_probe();
+  EXPECT_GT(MeasureReportDelay(), 550ms);
+}
+
+}  // namespace
+}  // namespace hulmesh

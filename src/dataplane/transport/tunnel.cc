@@ -1,0 +1,65 @@
+// The methods of Transport that keep messages in order when they bypass a slow link. Its ends count
+// its messages in each epoch, and those that take another path carry their number. A failure of
+// that path starts an epoch, like that of the link. See journal/membership-deltas.md.
+#include "dataplane/transport/transport.h"
+
+namespace hulmesh {
+
+const PathTree& Transport::GetPaths(bool is_ordered) {
+  const bool uses_view = !is_ordered && !view_costs_.empty();
+  std::optional<PathTree>& paths = uses_view ? view_paths_ : unicast_paths_;
+  if (!paths) paths.emplace(config_.topology, uses_view ? view_costs_ : link_costs_, machine_);
+  return *paths;
+}
+
+void Transport::UpdateTunnels(const NetworkView& view) {
+  view_costs_.clear();
+  view_paths_.reset();
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    const float capacity = view.link_capacities[link];
+    if (capacity == 0 || capacity >= kMaxSlowCapacity) continue;
+    if (view_costs_.empty()) view_costs_ = link_costs_;
+    view_costs_[link] = static_cast<std::uint8_t>(std::min(1 / capacity, 255.0F));
+  }
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(machine_, port);
+    const float capacity = view.link_capacities[link];
+    std::vector<Port>& path = links_[port].tunnel_path;
+    if (capacity > 0 && capacity < kMaxSlowCapacity) {
+      path = GetPaths(/*is_ordered=*/false).GetPath(config_.topology.GetEndpoint(link).machine);
+    } else if (!path.empty()) {
+      path = {port};  // The messages still need numbers, since they can overtake earlier ones.
+    }
+  }
+}
+
+void Transport::EnqueueInOrder(Port port, const RecordAttributes& attributes, RecordParts parts) {
+  Link& link = links_[port];
+  if (!link.is_in_epoch) return;
+  const std::uint16_t number = link.GetSequence(attributes.traffic_class).sent_count++;
+  if (link.tunnel_path.empty()) return Enqueue(port, attributes, parts);
+  const Bytes record = ConcatenateBytes(parts);
+  Enqueue(link.tunnel_path.front(), attributes,
+          {MakeDetourPrefix(port, link.tunnel_path, number, record.size()), record});
+}
+
+void Transport::DeliverInOrder(Port port, ByteView record, std::optional<std::uint16_t> number) {
+  Sequence& sequence = links_[port].GetSequence(ClassifyRecord(record).traffic_class);
+  if (number.value_or(sequence.received_count) != sequence.received_count) {
+    sequence.early_records.emplace(*number, Bytes(record.begin(), record.end()));
+    return;
+  }
+  for (Bytes next_record;; record = next_record) {
+    ++sequence.received_count;
+    if (ReadHeader<RecordHeader>(record).GetType() == RecordType::kEpochMessage) {
+      listener_.HandleNeighborMessage(port, record.subspan(sizeof(RecordHeader)));
+    } else {
+      HandleRouted(record, nullptr);
+    }
+    auto entry = sequence.early_records.extract(sequence.received_count);
+    if (entry.empty()) return;
+    next_record = std::move(entry.mapped());
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+
+#include "dataplane/transport/test_network.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Machine 0 sends numbers to machine 1, whose link from machine 0 can become slow.
+class TunnelTest : public testing::TestWithParam<std::optional<Channel>> {
+ protected:
+  static constexpr LinkId kLink = MakeLinkId(0, 0);
+
+  void SetCapacity(float capacity) {
+    NetworkView view = MakeHealthyView(network_.config.topology);
+    view.link_capacities[kLink] = capacity;
+    network_.machines[0].transport->SetView(view);
+  }
+  void SendNumber(std::uint8_t number) {
+    Transport& transport = *network_.machines[0].transport;
+    if (const std::optional<Channel> channel = GetParam()) {
+      transport.SendUnicast(*channel, 1, Bytes{number});
+    } else {
+      transport.SendToNeighbor(GetPort(kLink), Bytes{number}, /*outlives_epoch=*/false);
+    }
+  }
+  Bytes TakeNumbers() {
+    Bytes numbers;
+    for (const Bytes& message : std::exchange(network_.machines[1].messages, {}))
+      numbers.push_back(message.at(0));
+    return numbers;
+  }
+
+  TestNetwork network_{{4, 4, 1}};
+};
+
+TEST_P(TunnelTest, BypassesSlowLinkBehindItsEarlierMessages) {
+  SendNumber(1);
+  SetCapacity(0.1);
+  SendNumber(2);
+  network_.DeliverFrames(kLink);
+  EXPECT_THAT(TakeNumbers(), IsEmpty());
+  network_.DeliverFrames();
+  EXPECT_THAT(TakeNumbers(), ElementsAre(1, 2));
+  SendNumber(3);
+  network_.DeliverFrames(kLink);
+  EXPECT_THAT(TakeNumbers(), ElementsAre(3));
+}
+
+TEST_P(TunnelTest, ReturnsToRecoveredLinkBehindTheTunnelsMessages) {
+  SetCapacity(0.1);
+  SendNumber(1);
+  SetCapacity(1);
+  SendNumber(2);
+  EXPECT_TRUE(network_.DeliverFrame(kLink, 1024));
+  EXPECT_THAT(TakeNumbers(), IsEmpty());
+  network_.DeliverFrames();
+  EXPECT_THAT(TakeNumbers(), ElementsAre(1, 2));
+}
+
+TEST_P(TunnelTest, WaitsForNoMessageOfAnEarlierEpoch) {
+  SendNumber(1);
+  SetCapacity(0.1);
+  SendNumber(2);
+  network_.DeliverFrames(kLink);
+  ++network_.epoch.epoch;
+  for (TestNetwork::Machine& machine : network_.machines)
+    machine.transport->BeginEpoch(network_.epoch, true);
+  SetCapacity(0.1);
+  SendNumber(3);
+  network_.DeliverFrames(kLink);
+  EXPECT_THAT(TakeNumbers(), ElementsAre(3));
+}
+
+TEST(BackupPathTest, DefaultPathAvoidsLinkThatSlowsDownWithinTheEpoch) {
+  TestNetwork network({4, 4, 1});
+  NetworkView view = MakeHealthyView(network.config.topology);
+  view.link_capacities[MakeLinkId(0, 0)] = 0.1;
+  network.machines[0].transport->SetView(view);
+  network.machines[0].transport->SendBackup(/*job=*/1, /*destination=*/1, Bytes{7}, {});
+  network.DeliverFrames(MakeLinkId(0, 0));
+  EXPECT_THAT(network.machines[1].messages, ElementsAre(Bytes{7}));
+}
+
+INSTANTIATE_TEST_SUITE_P(AllOrderedMessages, TunnelTest,
+                         testing::Values(std::nullopt, Channel::kControl, Channel::kStorageControl,
+                                         Channel::kBulk));
+
+}  // namespace
+}  // namespace hulmesh
