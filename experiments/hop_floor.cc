@@ -1,7 +1,7 @@
 // Measures the floor of a small layer: one process a machine forwards records down multicast trees
 // and back up over Unix sockets, and does nothing else. Results: journal/small-step-scheduling.md.
 //
-// Usage: hop_floor TORUS TOKEN_COUNT LAYER_COUNT
+// Usage: hop_floor TORUS TOKEN_COUNT LAYER_COUNT RECORD_BYTES
 
 #include <fmt/format.h>
 #include <sched.h>
@@ -27,11 +27,12 @@ namespace {
 
 constexpr int kExpertsPerToken = 8;
 constexpr int kTreeSetCount = 8;
+// A write of at most this size is one buffer of the kernel, so no record is split.
+constexpr std::size_t kMaxWriteBytes = 32 << 10;
 
-struct FloorRecord {
+struct FloorRecordHeader {
   std::uint32_t token = 0;
   bool is_sum = false;
-  std::array<std::uint8_t, 1192> row{};
 };
 
 struct FloorTreeNode {
@@ -49,6 +50,7 @@ struct FloorSharedState {
 struct FloorCluster {
   Topology topology;
   int token_count = 0;
+  std::size_t record_bytes = 0;
   std::vector<MachineId> sources;                 // By tree set and token.
   std::vector<std::vector<FloorTreeNode>> trees;  // By machine, then like `sources`.
   std::vector<int> sockets;                       // By LinkId.
@@ -80,6 +82,7 @@ int AddTree(FloorCluster& cluster, const std::vector<std::vector<int>>& distance
     }
     std::erase(hosts, target);
     for (Port port = 0; machine != target; port = (port + 1) % kPortCount) {
+      if (!cluster.topology.HasLink(MakeLinkId(machine, port))) continue;
       const Endpoint next = cluster.topology.GetEndpoint(MakeLinkId(machine, port));
       if (distances[next.machine][target] >= distances[machine][target]) continue;
       cluster.trees[machine].back().child_ports |= 1U << port;
@@ -115,20 +118,23 @@ void SetPinned(const cpu_set_t& allowed_cpus, bool is_pinned, int machine, int m
   }
   const std::vector<FloorTreeNode>& nodes = cluster.trees[machine];
   std::vector<int> missing_counts(nodes.size());
-  std::array<std::vector<FloorRecord>, kPortCount> outputs;
+  std::array<Bytes, kPortCount> outputs;
+  const auto queue_record = [&](Port port, FloorRecordHeader header) {
+    outputs[port].resize(outputs[port].size() + cluster.record_bytes);
+    StoreUnaligned(&outputs[port].end()[-static_cast<int>(cluster.record_bytes)], header);
+  };
   const auto handle_record = [&](std::uint32_t token, bool is_sum) {
     const FloorTreeNode node = nodes[token];
     missing_counts[token] = is_sum ? missing_counts[token] - 1 : std::popcount(node.child_ports);
     for (Port port = 0; port < kPortCount && !is_sum; ++port) {
-      if ((node.child_ports >> port & 1U) != 0) outputs[port].push_back({token});
+      if ((node.child_ports >> port & 1U) != 0) queue_record(port, {token});
     }
     if (missing_counts[token] > 0) return;
-    if (node.parent_port < kPortCount) return outputs[node.parent_port].push_back({token, true});
+    if (node.parent_port < kPortCount) return queue_record(node.parent_port, {token, true});
     if (--cluster.shared->open_token_count == 0) eventfd_write(cluster.end_event, 1);
   };
-  // A write of at most this many records is one buffer of the kernel, so no record is split.
-  constexpr std::size_t kMaxWriteCount = 24;
-  std::vector<FloorRecord> input(4 * kMaxWriteCount);
+  const std::size_t write_bytes = kMaxWriteBytes / cluster.record_bytes * cluster.record_bytes;
+  Bytes input(4 * write_bytes);
   for (bool is_pinned = false;;) {
     const bool polls = cluster.shared->polls;
     if (std::exchange(is_pinned, cluster.shared->is_pinned) != is_pinned)
@@ -144,14 +150,16 @@ void SetPinned(const cpu_set_t& allowed_cpus, bool is_pinned, int machine, int m
         }
         continue;
       }
-      const ssize_t size = recv(cluster.sockets[MakeLinkId(machine, event.data.u32)], input.data(),
-                                input.size() * sizeof(FloorRecord), 0);
-      for (const FloorRecord& record : std::span(input).first(size / sizeof(FloorRecord)))
-        handle_record(record.token, record.is_sum);
+      const ssize_t size =
+          recv(cluster.sockets[MakeLinkId(machine, event.data.u32)], input.data(), input.size(), 0);
+      for (std::size_t offset = 0; std::cmp_less(offset, size); offset += cluster.record_bytes) {
+        const auto header = LoadUnaligned<FloorRecordHeader>(&input[offset]);
+        handle_record(header.token, header.is_sum);
+      }
     }
     for (Port port = 0; port < kPortCount; ++port) {
       for (std::span records(outputs[port]); !records.empty();) {
-        const auto part = records.first(std::min(records.size(), kMaxWriteCount));
+        const auto part = records.first(std::min(records.size(), write_bytes));
         send(cluster.sockets[MakeLinkId(machine, port)], part.data(), part.size_bytes(), 0);
         records = records.subspan(part.size());
       }
@@ -178,18 +186,23 @@ void MeasureLayers(const FloorCluster& cluster, int layer_count) {
              1e3 * ConvertToSeconds(durations[layer_count * 9 / 10]));
 }
 
-void MeasureFloor(std::string_view shape, int token_count, int layer_count) {
-  FloorCluster cluster{MakeTorus(ParseShape(shape)), token_count};
+void MeasureFloor(std::string_view shape, int token_count, int layer_count,
+                  std::size_t record_bytes) {
+  Require(record_bytes >= sizeof(FloorRecordHeader) && record_bytes <= kMaxWriteBytes,
+          "record_bytes={} is outside [{}, {}]", record_bytes, sizeof(FloorRecordHeader),
+          kMaxWriteBytes);
+  FloorCluster cluster{MakeTorus(ParseShape(shape)), token_count, record_bytes};
   const int machine_count = cluster.topology.GetMachineCount();
   RaiseDescriptorLimit((kPortCount + 2) * machine_count + 64);
   cluster.trees.resize(machine_count);
-  cluster.sockets.resize(cluster.topology.GetLinkIdCount());
+  cluster.sockets.resize(cluster.topology.GetLinkIdCount(), -1);
   std::vector<std::vector<int>> distances;
   for (int machine = 0; machine < machine_count; ++machine) {
     distances.push_back(ComputeHopCounts(cluster.topology, machine));
     cluster.start_events.push_back(eventfd(0, 0));
     for (Port port = 0; port < kPortCount; port += 2) {
       const LinkId link = MakeLinkId(machine, port);
+      if (!cluster.topology.HasLink(link)) continue;
       std::array<int, 2> ends{};
       CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), "create link={}", link);
       cluster.sockets[link] = ends[0];
@@ -215,9 +228,10 @@ void MeasureFloor(std::string_view shape, int token_count, int layer_count) {
 }  // namespace hulmesh
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 4) {
-    fmt::print(stderr, "usage: hop_floor TORUS TOKEN_COUNT LAYER_COUNT\n");
+  if (argument_count != 5) {
+    fmt::print(stderr, "usage: hop_floor TORUS TOKEN_COUNT LAYER_COUNT RECORD_BYTES\n");
     return 2;
   }
-  hulmesh::MeasureFloor(arguments[1], std::stoi(arguments[2]), std::stoi(arguments[3]));
+  hulmesh::MeasureFloor(arguments[1], std::stoi(arguments[2]), std::stoi(arguments[3]),
+                        std::stoul(arguments[4]));
 }
