@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 from hulmesh import _native
-from hulmesh._arrays import Array, Rows, convert_batch
+from hulmesh._arrays import Array, Rows, borrow_batch, convert_batch
 from hulmesh._devices import Device, copy_to_host
 from hulmesh._torch_support import is_tracing
 from hulmesh.errors import InvalidArgument
@@ -70,11 +70,14 @@ def convert_batches(batches: Batches, settings: _native.ClusterSettings) -> Conv
             "constants; use torch.compile"
         )
     native_batches, dtype, has_tokens = [], None, False
-    host_batches, devices = {}, {}
+    host_batches = dict(batches)
+    devices: dict[int, Device] = dict.fromkeys(batches)
     for rank, batch in batches.items():
         try:
-            host_batches[rank], devices[rank] = copy_to_host(batch)
-            native = convert_batch(convert_integer(rank, "rank"), host_batches[rank], settings)
+            number = convert_integer(rank, "rank")
+            if (native := borrow_batch(number, batch, settings)) is None:
+                host_batches[rank], devices[rank] = copy_to_host(batch)
+                native = convert_batch(number, host_batches[rank], settings)
         except ValueError as error:
             raise InvalidArgument(f"rank {rank}: {error}") from None
         native_batches.append(native)

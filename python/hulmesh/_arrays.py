@@ -214,22 +214,34 @@ def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, 
     return rows, _check_matrix(scales, "x scales", len(rows), scale_count)
 
 
+def borrow_batch(
+    rank: int, batch: Any, settings: _native.ClusterSettings
+) -> "_native.Batch | None":
+    """Returns None unless `batch` has three tensors that the native client can read in place."""
+    if not (isinstance(batch, (tuple, list)) and len(batch) == 3 and is_tensor(batch[0])):
+        return None
+    x, topk_idx, topk_weights = batch
+    torch, hidden_size = sys.modules["torch"], settings.hidden_size
+    token_count = x.numel() // hidden_size
+    slot_shape = (token_count, settings.top_k)
+    if (
+        (x_view := _borrow_tensor(x, torch.bfloat16, (token_count, hidden_size)))
+        and (ids_view := _borrow_tensor(topk_idx, torch.int64, slot_shape))
+        and (weights_view := _borrow_tensor(topk_weights, torch.float32, slot_shape))
+    ):
+        return rank, token_count, x_view, None, ids_view, torch.int64.itemsize, weights_view
+    return None
+
+
 def convert_batch(
     rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings
 ) -> "_native.Batch":
     """Checks the dtypes and shapes of `(x, topk_idx, topk_weights)`. Raises InvalidArgument."""
+    if borrowed := borrow_batch(rank, batch, settings):
+        return borrowed
     if not isinstance(batch, (tuple, list)) or len(batch) != 3:
         raise InvalidArgument("expected a tuple (x, topk_idx, topk_weights)")
     x, topk_idx, topk_weights = batch
-    if is_tensor(x):
-        torch, token_count = sys.modules["torch"], x.numel() // settings.hidden_size
-        slot_shape = (token_count, settings.top_k)
-        if (
-            (x_view := _borrow_tensor(x, torch.bfloat16, (token_count, settings.hidden_size)))
-            and (ids_view := _borrow_tensor(topk_idx, torch.int64, slot_shape))
-            and (weights_view := _borrow_tensor(topk_weights, torch.float32, slot_shape))
-        ):
-            return rank, token_count, x_view, None, ids_view, torch.int64.itemsize, weights_view
     is_pair = isinstance(x, (tuple, list)) and len(x) == 2 and np.ndim(x[0]) != 1
     rows: NDArray[Any]
     if is_pair:

@@ -5,9 +5,7 @@ Batch: TypeAlias = tuple[int, int, Any, Any, Any, int, Any]
 # layer, timeout, allow_refused, dtype, label
 StepOptions: TypeAlias = tuple[int, float | None, bool, str | None, int]
 SharedBytes: TypeAlias = memoryview
-ExpertCallback: TypeAlias = (
-    Callable[[int, Any, SharedBytes, str, int, Callable[[Any], None]], None] | None
-)
+ExpertCallback: TypeAlias = Callable[[int, Any, SharedBytes, str, int], Any] | None
 WeightCallback: TypeAlias = Callable[[int, list[list[int]]], object] | None
 
 __version__: str

@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _eager_methods: list[Callable[..., Any]] = []
+_imported_torch: Any = None
 
 
 def run_eagerly(method: _Function) -> _Function:
@@ -34,9 +35,12 @@ def _replace_methods(method: Any, arguments: tuple[Any, ...], options: dict[str,
 
 def get_imported_torch() -> Any:
     """Returns the module `torch`, or None until its import has ended, in whichever thread."""
-    torch = sys.modules.get("torch")
-    is_initializing = getattr(getattr(torch, "__spec__", None), "_initializing", False)
-    return None if is_initializing else torch
+    global _imported_torch
+    if _imported_torch is None:
+        torch = sys.modules.get("torch")
+        if not getattr(getattr(torch, "__spec__", None), "_initializing", False):
+            _imported_torch = torch
+    return _imported_torch
 
 
 def is_recording_gradients() -> bool:

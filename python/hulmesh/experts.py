@@ -123,14 +123,8 @@ class Worker:
         return None if self.weight_functions[index] is None else call_function
 
     def _run_experts(
-        self,
-        layer: int,
-        experts: Any,
-        packed: Any,
-        dtype: str,
-        hidden_size: int,
-        store_output: Callable[[Any], None],
-    ) -> None:
+        self, layer: int, experts: Any, packed: Any, dtype: str, hidden_size: int
+    ) -> Any:
         try:
             if self.as_tensor:
                 import torch
@@ -145,8 +139,8 @@ class Worker:
             row_count = (rows if dtype == "bf16" else rows[0]).shape[0]
             with self._use_stream():
                 output = self._call_function(layer, experts, rows)
-                name = "the output of the expert function"
-                store_output(borrow_bf16_rows(output, name, row_count, hidden_size))
+            name = "the output of the expert function"
+            return borrow_bf16_rows(output, name, row_count, hidden_size)
         except Exception:
             names = f"expert {experts}" if isinstance(experts, int) else f"experts {experts[0]}"
             _logger.exception("%s of layer %d failed", names, layer)

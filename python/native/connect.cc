@@ -13,9 +13,8 @@ namespace hulmesh::python {
 namespace {
 
 // Takes the layer, the expert or a pair of experts and row counts, the rows, their dtype,
-// the hidden size, and a function that copies the output and is valid only during the call.
-using ExpertCallback =
-    std::function<void(int, py::object, SharedBytes, const char*, int, py::function)>;
+// and the hidden size. Returns the output, for BorrowedBuffers.
+using ExpertCallback = std::function<py::object(int, py::object, SharedBytes, const char*, int)>;
 
 // Keeps a thread's Python state between calls, which is costly to create and holds the thread-local
 // variables of the worker's functions.
@@ -80,18 +79,17 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
     const RunningCallback running;
     AdoptThread();
     const py::gil_scoped_acquire acquire;
-    const py::cpp_function store_output([&batch](const py::object& rows) {
-      BorrowedBuffers buffers;
-      const auto output = buffers.Borrow<std::uint16_t>(rows);
-      if (output.size() != batch.output.size())
-        throw InvalidArgument("the output has the wrong size");
-      const auto copy_output = [&] { StoreOutput(batch, output); };
-      // Getting the GIL back can take longer than a small copy.
-      constexpr std::size_t kMaxBytesWithGil = 256 << 10;
-      output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
-    });
-    callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
-             GetDtypeName(batch.dtype), batch.hidden_size, store_output);
+    const py::object rows =
+        callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
+                 GetDtypeName(batch.dtype), batch.hidden_size);
+    BorrowedBuffers buffers;
+    const auto output = buffers.Borrow<std::uint16_t>(rows);
+    if (output.size() != batch.output.size())
+      throw InvalidArgument("the output has the wrong size");
+    const auto copy_output = [&] { StoreOutput(batch, output); };
+    // Getting the GIL back can take longer than a small copy.
+    constexpr std::size_t kMaxBytesWithGil = 256 << 10;
+    output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
   };
 }
 
