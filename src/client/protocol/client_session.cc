@@ -169,7 +169,10 @@ void ClientSession::SendCalls(Time now) {
       ++call_count;
       follows_open_dispatch |= call->description.is_two_call && !call->is_combined;
     }
-    if (!std::exchange(call->is_admitted_, true)) call->admission_time = call->wait_start_ = now;
+    if (!call->is_admitted_) {
+      call->is_admitted_ = true;
+      call->admission_time = call->wait_start_ = now;
+    }
     if (call->counts_.unsent > 0 && (options_.is_durable || !call->is_complete))
       SendCall(call, /*is_pipelined=*/call_count > 1, now);
   }
