@@ -23,6 +23,7 @@ struct NodeArguments {
 int RunNode(const NodeArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   Require(arguments.machine || arguments.forks_local_machines, "--machine is required");
+  CpuContention& contention = CpuContention::CreateShared();
   const std::optional<MachineId> machine =
       arguments.forks_local_machines ? ForkLocalNodes(state_directory) : arguments.machine;
   if (!machine) return 0;
@@ -37,7 +38,7 @@ int RunNode(const NodeArguments& arguments) {
   // A write past the file size limit must end in an error message, and not in a signal.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   try {
-    RunDaemon(state_directory, *machine);
+    RunDaemon(state_directory, *machine, contention);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
   }

@@ -33,17 +33,21 @@ void SetTimeSlice(Duration time_slice) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-PollingLayout MakePollingLayout(int node_index, int node_count) {
+std::vector<PollingLayout> MakePollingLayouts(int node_index, int node_count, int thread_count) {
+  std::vector<PollingLayout> layouts(thread_count, {.nodes_per_cpu = 1});
   cpu_set_t allowed_cpus{};
-  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return {.nodes_per_cpu = 1};
+  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return layouts;
   std::vector<std::int16_t> cpus;
   for (std::int16_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &allowed_cpus)) cpus.push_back(cpu);
   }
-  const int cpu_count = static_cast<int>(cpus.size());
-  return {
-      static_cast<std::uint16_t>((node_count - 1) / cpu_count + 1),
-      node_count < cpu_count ? PollingLayout::kAnyCpu : cpus[node_index * cpu_count / node_count]};
+  const std::size_t total_count = static_cast<std::size_t>(node_count) * thread_count;
+  if (total_count < cpus.size()) return layouts;
+  for (std::size_t index = layouts.size() * node_index; PollingLayout & layout : layouts) {
+    layout = {static_cast<std::uint16_t>((node_count - 1) / cpus.size() + 1),
+              cpus[index++ * cpus.size() / total_count]};
+  }
+  return layouts;
 }
 
 void MoveToCpu(int cpu) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/types.h"
 
@@ -27,9 +28,11 @@ struct PollingLayout {
   auto operator<=>(const PollingLayout&) const = default;
 };
 
-// Divides `node_count` nodes among the CPUs that this thread may use, in consecutive blocks. If
-// some CPUs stay free, the choice is left to the kernel.
-[[nodiscard]] PollingLayout MakePollingLayout(int node_index, int node_count);
+// Returns the layout of each of a node's `thread_count` threads. The threads of all `node_count`
+// nodes divide the CPUs that this thread may use in consecutive blocks, since adjacent CPUs tend to
+// share a cache. If some CPUs stay free, the choice is left to the kernel.
+[[nodiscard]] std::vector<PollingLayout> MakePollingLayouts(int node_index, int node_count,
+                                                            int thread_count);
 
 // Moves the calling thread to `cpu`, if it may run there. Its affinity stays as it is, so the
 // kernel can move it away again, and threads that it starts are not confined.

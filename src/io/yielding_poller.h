@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <atomic>
+#include <memory>
 #include <thread>
 
 #include "io/clock.h"
@@ -31,22 +33,30 @@ class YieldingPoller {
   explicit YieldingPoller(const PollingLayout& layout)
       : layout_(layout), backoff_(layout.nodes_per_cpu) {}
 
-  [[nodiscard]] const PollingLayout& GetLayout() const { return layout_; }
+  // Returns the poller of another thread, which polls whenever this one does, and vice versa.
+  [[nodiscard]] YieldingPoller MakePeer(const PollingLayout& layout) const {
+    YieldingPoller peer(layout);
+    peer.polling_end_ = polling_end_;
+    return peer;
+  }
+
   // Keeps what the poller has learned about busy programs.
   void SetLayout(const PollingLayout& layout) {
     if (std::exchange(layout_, layout).nodes_per_cpu != layout.nodes_per_cpu)
       backoff_ = PollingBackoff(layout.nodes_per_cpu);
   }
 
-  [[nodiscard]] bool IsPolling(Time now) const { return now < polling_end_; }
+  [[nodiscard]] bool IsPolling(Time now) const {
+    return now < polling_end_->load(std::memory_order_relaxed) && !backoff_.IsSuspended(now);
+  }
 
   // Follows each round of work, which has handled `byte_count` bytes. `expects_input` starts or
   // extends the polling.
   void FinishRound(std::size_t byte_count, bool expects_input, Time now) {
     backoff_.RecordInput(byte_count, now);
-    if (expects_input && layout_.nodes_per_cpu <= kMaxThreadsPerCpu)
-      polling_end_ = now + kMinPollingTime + layout_.nodes_per_cpu * kPollingTimePerThread;
-    if (backoff_.IsSuspended(now)) polling_end_ = now;
+    if (!expects_input || layout_.nodes_per_cpu > kMaxThreadsPerCpu) return;
+    polling_end_->store(now + kMinPollingTime + layout_.nodes_per_cpu * kPollingTimePerThread,
+                        std::memory_order_relaxed);
   }
 
   // Yields and calls `has_input` with the time, in turn. Returns true when that does or `deadline`
@@ -58,18 +68,21 @@ class YieldingPoller {
       if (now >= return_time_) ReturnToHomeCpu(now);
       std::this_thread::yield();
       const Time yield_time = std::exchange(now, ReadClock());
-      if (!backoff_.RecordYield(now - yield_time)) return false;
+      if (!backoff_.RecordYield(now - yield_time)) {
+        if (has_input(now)) stall_time_ = now - yield_time;
+        return false;
+      }
       if (has_input(now) || now >= deadline) return true;
     }
-    Stop();
+    RestoreTimeSlice();
     return false;
   }
 
-  // Also restores the time slice. A short one would let each wake-up on this CPU interrupt a round.
-  void Stop() {
-    polling_end_ = {};
-    SelectTimeSlice({});
-  }
+  // Returns the duration of a slow yield for which input has waited since the previous call, or 0.
+  [[nodiscard]] Duration TakeStallTime() { return std::exchange(stall_time_, {}); }
+
+  // A short one would let each wake-up on this CPU interrupt a round.
+  void RestoreTimeSlice() { SelectTimeSlice({}); }
 
  private:
   void SelectTimeSlice(Duration time_slice) {
@@ -84,9 +97,10 @@ class YieldingPoller {
 
   PollingLayout layout_;
   PollingBackoff backoff_;
-  Time polling_end_{};
+  std::shared_ptr<std::atomic<Time>> polling_end_ = std::make_shared<std::atomic<Time>>();
   Time return_time_{};
   Duration time_slice_{};
+  Duration stall_time_{};
 };
 
 }  // namespace hulmesh

@@ -67,6 +67,16 @@ TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
   EXPECT_FALSE(poller.IsPolling(kStart + 100ms));
 }
 
+TEST(YieldingPollerTest, PollsWhileItsPeerDoes) {
+  YieldingPoller poller({.nodes_per_cpu = 1});
+  YieldingPoller peer = poller.MakePeer({.nodes_per_cpu = 1});
+  peer.FinishRound(0, /*expects_input=*/true, kStart);
+  EXPECT_TRUE(poller.IsPolling(kStart + 1ms));
+  poller.FinishRound(0, /*expects_input=*/true, kStart + 1s);
+  EXPECT_TRUE(peer.IsPolling(kStart + 1s));
+  EXPECT_FALSE(peer.IsPolling(kStart + 2s));
+}
+
 TEST(YieldingPollerTest, NeverPollsOnACrowdedHost) {
   YieldingPoller poller({.nodes_per_cpu = YieldingPoller::kMaxThreadsPerCpu + 1});
   poller.FinishRound(0, /*expects_input=*/true, kStart);
@@ -88,18 +98,27 @@ TEST(PollingLayoutTest, GivesEachCpuABlockOfNodesUnlessSomeStayFree) {
   const int cpu_count = GetAvailableCpuCount();
   std::map<int, int> node_counts;
   for (int index = 0; index < 3 * cpu_count; ++index) {
-    const PollingLayout layout = MakePollingLayout(index, 3 * cpu_count);
+    const PollingLayout layout = MakePollingLayouts(index, 3 * cpu_count, 2).back();
     EXPECT_EQ(layout.nodes_per_cpu, 3);
-    EXPECT_EQ(layout, MakePollingLayout(index / 3 * 3, 3 * cpu_count));
+    EXPECT_EQ(layout, MakePollingLayouts(index / 3 * 3, 3 * cpu_count, 2).front());
     ++node_counts[layout.home_cpu];
   }
   EXPECT_EQ(node_counts.size(), cpu_count);
-  EXPECT_EQ(MakePollingLayout(0, 1).home_cpu == PollingLayout::kAnyCpu, cpu_count > 1);
+  EXPECT_EQ(MakePollingLayouts(0, 1, 1)[0].home_cpu == PollingLayout::kAnyCpu, cpu_count > 1);
+}
+
+TEST(PollingLayoutTest, SpreadsTheThreadsOfANodeOverItsCpus) {
+  const int cpu_count = GetAvailableCpuCount();
+  std::map<int, int> thread_counts;
+  for (const PollingLayout& layout : MakePollingLayouts(0, 1, 2 * cpu_count))
+    ++thread_counts[layout.home_cpu];
+  EXPECT_EQ(thread_counts.size(), cpu_count);
+  for (const auto& [cpu, count] : thread_counts) EXPECT_EQ(count, 2) << "cpu=" << cpu;
 }
 
 TEST(PollingLayoutTest, LeavesTheAffinityOfAMovedThread) {
   const int cpu_count = GetAvailableCpuCount();
-  MoveToCpu(MakePollingLayout(0, cpu_count).home_cpu);
+  MoveToCpu(MakePollingLayouts(0, cpu_count, 1)[0].home_cpu);
   EXPECT_EQ(GetAvailableCpuCount(), cpu_count);
 }
 

@@ -58,10 +58,13 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
       shards({config, options.machine, config.GetPlaneCount(), *router, transport, memory,
               shard_adapter, now},
              std::bind_front(&NodeEnvironment::RetainClientBytes, &environment)),
-      exchange({config, options.machine, state.registry,
-                ShardSet(shards.ListChannels(),
-                         options.max_inline_batch_bytes / config.GetResultRowBytes()),
-                *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
+      exchange(
+          {config, options.machine, state.registry,
+           ShardSet(shards.ListChannels(),
+                    [this, count = options.max_inline_batch_bytes / config.GetResultRowBytes()] {
+                      return environment.IsPolling() ? 0 : count;
+                    }),
+           *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()),
            std::bind_front(&HandleStepSummary, std::ref(*this)), now),

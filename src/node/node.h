@@ -55,6 +55,8 @@ class NodeEnvironment {
   // Returns the bytes that this process can still allocate and use. The planes' threads call it
   // too.
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
+  // Returns whether the planes would get a message without a wake-up, or soon will.
+  [[nodiscard]] virtual bool IsPolling() const { return false; }
   // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
   // configuration must outlive this one. By default it runs at once, which is deterministic.
   virtual void RunInBackground(std::function<void()> task) { std::move(task)(); }
@@ -73,8 +75,9 @@ struct NodeOptions {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
   LogLimits log_limits;
-  // A batch with at most this many bytes of results stays on the node's thread, since the planes
-  // would take longer to wake up than they save. Measurements: journal/data-threads.md.
+  // Unless the planes poll, a batch with at most this many bytes of results stays on the node's
+  // thread: they would take longer to wake up than they save. Measurements:
+  // journal/data-threads.md.
   std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;
 };
 

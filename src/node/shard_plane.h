@@ -38,6 +38,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   // later session stays unread until then.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return shard_.GetOpenTokenCount(); }
+  [[nodiscard]] StepProgress GetStepProgress() const { return shard_.GetProgress(); }
   [[nodiscard]] bool HasStepInFlight() const { return shard_.HasStepInFlight(); }
 
   void HandleLinkDown(Port port, Time now) override;

@@ -54,6 +54,7 @@ bool ClientServer::PrepareToWait() {
 
 void ClientServer::SetPollingHint(PollingLayout hint) {
   if (std::exchange(polling_hint_, hint) == hint) return;
+  const std::lock_guard lock(output_mutex_);
   for (auto& [id, client] : clients_) client.socket.SetPollingHint(hint);
 }
 

@@ -75,7 +75,7 @@ void ClientSocket::UpdateWakeup(ByteView messages) {
   while (starts_with(ResultRow::kType))
     deferred_result_bytes_ += TakeClientMessage(messages).value().body.size();
   needs_wakeup_ |= !messages.empty() || deferred_request_bytes_ >= kMaxDeferredRequestBytes ||
-                   deferred_result_bytes_ >= kMaxDeferredResultBytes;
+                   deferred_result_bytes_ > (is_polling_ ? 0 : kMaxDeferredResultBytes);
 }
 
 bool ClientSocket::Flush(const PollSet& poll_set) {

@@ -32,12 +32,13 @@ class ClientSocket {
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
   [[nodiscard]] bool IsPeerComputing() const { return shared_ && shared_->IsPeerComputing(); }
   void SetPollingHint(PollingLayout hint) {
+    is_polling_ = hint.nodes_per_cpu > 0;
     if (shared_) shared_->SetPollingHint(hint);
   }
   // Returns the number of new bytes.
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
   // Takes whole messages. Rows alone wake the client only when many have collected, since the
-  // message that lets it act on them follows.
+  // message that lets it act on them follows. A client that polls gets results at the next flush.
   void Queue(ByteView bytes);
   // Returns whether the client has accepted any of the output that waited, or none did.
   [[nodiscard]] bool Flush(const PollSet& poll_set);
@@ -56,6 +57,7 @@ class ClientSocket {
   bool is_blocked_ = false;  // The latest Flush has left output behind.
   bool has_ended_ = false;
   bool is_shut_down_ = false;
+  bool is_polling_ = false;
   std::unique_ptr<SharedStream> shared_;
   // The output that did not fit the shared memory. One buffer would need thrice its size to grow.
   std::deque<Bytes> overflow_;

@@ -42,11 +42,15 @@ void ReserveDescriptorTable() {
   const FileDescriptor last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDaemonDescriptorCount / 2 - 1));
 }
 
-PollingLayout SelectPollingLayout(const std::vector<MachineId>& local_machines, MachineId machine) {
+// Returns those of the node's thread, of its data threads, and of its clients' I/O threads.
+std::vector<PollingLayout> SelectPollingLayouts(const ClusterConfig& config,
+                                                const Deployment& deployment, MachineId machine) {
+  const std::vector<MachineId> local_machines = deployment.GetLocalMachines(config);
   const auto index =
       std::ranges::count_if(local_machines, [&](MachineId other) { return other < machine; });
-  return MakePollingLayout(static_cast<int>(index),
-                           static_cast<int>(std::max(index + 1, std::ssize(local_machines))));
+  return MakePollingLayouts(static_cast<int>(index),
+                            static_cast<int>(std::max(index + 1, std::ssize(local_machines))),
+                            config.GetPlaneCount() + 2);
 }
 
 // A write to another host costs about as much as the local writes of this many nodes.
@@ -61,8 +65,9 @@ bool IsShortOfCpus(const ClusterConfig& config, const Deployment& deployment) {
 // Connects a Node to sockets, files, etcd and the clock, on one thread, and to its data threads.
 class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
-  Daemon(const StateDirectory& state_directory, MachineId machine)
+  Daemon(const StateDirectory& state_directory, MachineId machine, CpuContention& contention)
       : state_directory_(state_directory),
+        contention_(contention),
         config_(LoadClusterConfig(state_directory)),
         deployment_(LoadDeployment(state_directory)),
         options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
@@ -73,15 +78,18 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync,
               state_directory.GetEtcdRoot()),
-        poller_(SelectPollingLayout(deployment_.GetLocalMachines(config_), machine)),
+        layouts_(SelectPollingLayouts(config_, deployment_, machine)),
+        poller_(layouts_.front()),
         is_short_of_cpus_(IsShortOfCpus(config_, deployment_)),
-        batching_(config_.link_bytes_per_second, config_.emulates_links,
-                  std::max<int>(poller_.GetLayout().nodes_per_cpu,
-                                is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
-        polling_(poller_.GetLayout().nodes_per_cpu, is_short_of_cpus_),
+        batching_(
+            config_.link_bytes_per_second, config_.emulates_links,
+            std::max<int>(layouts_.front().nodes_per_cpu, is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
+        polling_(layouts_.front().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
-    for (int index = 0; index < config_.GetPlaneCount(); ++index)
-      data_threads_.emplace_back(config_, machine, index, node_, links_, clients_);
+    for (int index = 0; index < config_.GetPlaneCount(); ++index) {
+      data_threads_.emplace_back(config_, machine, index, node_, links_, clients_, polling_,
+                                 contention_, poller_.MakePeer(layouts_[1 + index]));
+    }
     LoadFaults();
     SetHostAddresses(deployment_);
   }
@@ -95,20 +103,24 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     poll_time_ = ReadClock();
     links_.ReportSchedulingDelay(poll_time_);
     node_.Poll(poll_time_);
-    // The root's own client can return while the outcome goes down the spanning tree.
-    if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);
+    // Threads that need no wake-up can work while this one writes to the links. So can the root's
+    // own client, while the outcome goes down the spanning tree.
+    if (IsPolling() || poll_set_.IsReadable(etcd_.GetEventDescriptor())) SendLocalOutput();
     link_bytes += links_.Transmit(poll_set_);
-    clients_.Flush(poll_set_);
-    SendPlaneInput();
-    next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
+    SendLocalOutput();
+    const StepProgress progress = node_.GetStepProgress();
+    next_round_time_ = batching_.FinishRound(link_bytes, start, progress);
     links_.FinishRound(link_bytes, next_round_time_ - start);
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
-    const bool expects_input =
-        polling_.ExpectsInputAfter({start, link_bytes, next_round_time_ - start,
-                                    node_.HasStepInFlight(), node_.GetSentStepBytes()});
-    poller_.FinishRound(link_bytes,
-                        expects_input && !clients_.IsAnyComputing() && !node_.HasBusyPlanes(),
-                        poll_time_);
+    contention_.RecordStall(poller_.TakeStallTime(), start);
+    const bool expects_input = polling_.ExpectsInputAfter(
+        {{start, link_bytes, node_.GetInlineTokenCount() * config_.GetResultRowBytes(),
+          progress.minimum_duration},
+         next_round_time_ - start,
+         node_.HasStepInFlight(),
+         node_.GetSentStepBytes(),
+         clients_.IsAnyComputing()});
+    poller_.FinishRound(link_bytes, expects_input, poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
@@ -124,6 +136,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
   [[nodiscard]] bool IsClientRunnable(ConnectionId client) const override {
     return clients_.IsClientRunnable(client);
+  }
+  [[nodiscard]] bool IsPolling() const override {
+    return poller_.IsPolling(poll_time_) && !contention_.IsContended(poll_time_);
   }
   void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
   void RunInBackground(std::function<void()> task) override {
@@ -185,7 +200,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.SetFractions(fractions);
   }
 
-  void SendPlaneInput() {
+  void SendLocalOutput() {
+    clients_.Flush(poll_set_);
     for (PlaneConnection& connection : links_.TakePlaneConnections()) {
       DataThread& thread = data_threads_[connection.shard_index];
       thread.SendConnection(std::move(connection));
@@ -238,7 +254,15 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   // Returns false if the loop should sleep instead.
   bool PollUntil(Time deadline) {
     const Time start = ReadClock();
-    if (poller_.IsPolling(start)) clients_.SetPollingHint(poller_.GetLayout());
+    // Beside other programs, the kernel chooses the CPUs, and the sleeping planes leave it some.
+    const auto select_layout = [&](PollingLayout layout) {
+      const bool has_several_cpus = layouts_.front().home_cpu != layouts_.back().home_cpu;
+      if (has_several_cpus && contention_.IsContended(start))
+        layout.home_cpu = PollingLayout::kAnyCpu;
+      return layout;
+    };
+    poller_.SetLayout(select_layout(layouts_.front()));
+    if (poller_.IsPolling(start)) clients_.SetPollingHint(select_layout(layouts_.back()));
     Time release_time = links_.GetNextReleaseTime();
     const bool is_round_due = poller_.PollUntil(deadline, [&](Time now) {
       if (now >= release_time) {
@@ -284,6 +308,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   MemoryTrimmer trimmer_;  // First, because other members start threads.
   const StateDirectory state_directory_;
+  CpuContention& contention_;
   const ClusterConfig config_;
   const Deployment deployment_;
   const NodeOptions options_;
@@ -294,6 +319,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   EtcdClient etcd_;
   FileDisk disk_;
   PollSet poll_set_;
+  const std::vector<PollingLayout> layouts_;
   YieldingPoller poller_;
   const bool is_short_of_cpus_;
   BatchingPolicy batching_;
@@ -309,12 +335,13 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
 }  // namespace
 
-void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
+void RunDaemon(const StateDirectory& state_directory, MachineId machine,
+               CpuContention& contention) {
   SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   ReserveDescriptorTable();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  Daemon daemon(state_directory, machine);
+  Daemon daemon(state_directory, machine, contention);
   try {
     while (true) daemon.RunRound();
   } catch (const std::exception& error) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/state_directory.h"
+#include "runtime/cpu_contention.h"
 
 namespace hulmesh {
 
@@ -10,6 +11,6 @@ inline constexpr int kDaemonDescriptorCount = 1024;
 // Runs one machine of the cluster in `state_directory`, and logs to stderr. It has no shutdown
 // procedure, since a crash loses nothing: any signal may end it. Throws if it cannot start. If the
 // machine must stop, it logs the reason before it closes any link, and returns.
-void RunDaemon(const StateDirectory& state_directory, MachineId machine);
+void RunDaemon(const StateDirectory& state_directory, MachineId machine, CpuContention& contention);
 
 }  // namespace hulmesh

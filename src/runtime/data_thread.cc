@@ -10,7 +10,8 @@
 namespace hulmesh {
 
 DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
-                       const LinkSet& node_links, ClientServer& clients)
+                       const LinkSet& node_links, ClientServer& clients, PollingPolicy& polling,
+                       CpuContention& contention, YieldingPoller poller)
     : config_(config),
       machine_(machine),
       shard_index_(shard_index),
@@ -18,6 +19,9 @@ DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard
       memory_(node.GetMemoryAdmission()),
       node_links_(node_links),
       clients_(clients),
+      polling_(polling),
+      contention_(contention),
+      poller_(std::move(poller)),
       thread_(std::bind_front(&DataThread::Run, this)) {}
 
 DataThread::~DataThread() {
@@ -106,8 +110,15 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
     poll_set.Clear();
     poll_set.Add(input_.GetEventDescriptor());
     links.AddTo(poll_set);
-    std::ignore = poll_set.WaitExactlyUntil(
-        std::min({plane.GetNextDeadline(), links.GetNextDeadline(), trimmer.GetNextDeadline()}));
+    const Time deadline =
+        std::min({plane.GetNextDeadline(), links.GetNextDeadline(), trimmer.GetNextDeadline()});
+    const auto is_round_due = [&](Time now) {
+      return poll_set.CheckEvents() || contention_.IsContended(now);
+    };
+    if (contention_.IsContended(ReadClock()) || !poller_.PollUntil(deadline, is_round_due)) {
+      poller_.RestoreTimeSlice();
+      std::ignore = poll_set.WaitExactlyUntil(deadline);
+    }
     if (poll_set.IsReadable(input_.GetEventDescriptor())) {
       for (Input& input : input_.Receive()) handle_input(input);
     }
@@ -117,6 +128,12 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
     send_output();
     link_bytes += links.Transmit(poll_set);
     send_output();
+    contention_.RecordStall(poller_.TakeStallTime(), now);
+    const bool expects_input = polling_.ExpectsPlaneInputAfter(
+        {now, link_bytes,
+         plane.GetOpenTokenCount() * config_.GetPlaneCount() * config_.GetResultRowBytes(),
+         plane.GetStepProgress().minimum_duration});
+    poller_.FinishRound(link_bytes, expects_input, now);
     trimmer.FinishRound(link_bytes, now);
   }
 }

@@ -4,8 +4,11 @@
 #include <thread>
 
 #include "io/mailbox.h"
+#include "io/yielding_poller.h"
 #include "net/link/plane_links.h"
 #include "runtime/client_server.h"
+#include "runtime/cpu_contention.h"
+#include "runtime/polling_policy.h"
 
 namespace hulmesh {
 
@@ -15,7 +18,8 @@ class DataThread {
  public:
   // The references must outlive the object.
   DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
-             const LinkSet& node_links, ClientServer& clients);
+             const LinkSet& node_links, ClientServer& clients, PollingPolicy& polling,
+             CpuContention& contention, YieldingPoller poller);
   DataThread(const DataThread&) = delete;
   DataThread& operator=(const DataThread&) = delete;
   ~DataThread();
@@ -47,6 +51,9 @@ class DataThread {
   MemoryAdmission& memory_;
   const LinkSet& node_links_;
   ClientServer& clients_;
+  PollingPolicy& polling_;
+  CpuContention& contention_;
+  YieldingPoller poller_;  // Only the thread uses it.
   Mailbox<Input> input_;
   Mailbox<PlaneOutput> output_;
   Time send_time_{};            // Of the latest input.

@@ -1,29 +1,40 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/types.h"
 
 namespace hulmesh {
 
-// Decides after which rounds the event loop polls: those of steps whose time is the sum of their
-// hops' latencies. Measurements: journal/small-step-scheduling.md.
+// Decides after which rounds a node's threads poll: those of steps whose time is the sum of their
+// hops' latencies. Measurements: journal/small-step-scheduling.md, journal/decode-latency.md.
 class PollingPolicy {
  public:
-  // A batching delay of the lesser of these shows that the steps are large, for kLinkBoundTime.
+  // A batching delay of the lesser of these shows that the steps are large.
   static constexpr Duration kLongBatchingDelay = std::chrono::milliseconds(2);
   static constexpr Duration kLongDelayPerNodeOfCpu = std::chrono::microseconds(500);
-  static constexpr Duration kLinkBoundTime = std::chrono::seconds(1);
-  // Other messages within this time after a token belong to its commit.
-  static constexpr Duration kCommitTime = std::chrono::milliseconds(50);
+  // So do the results of the node's open tokens, above this size.
+  static constexpr std::size_t kMaxOpenResultBytes = 4 << 20;
+  // What follows a round within this time belongs to the same step or to its commit. A step whose
+  // links need longer is large too.
+  static constexpr Duration kStepEndTime = std::chrono::milliseconds(50);
 
-  struct Round {
+  // Of any thread.
+  struct ShardRound {
     Time start_time{};
-    std::size_t link_bytes = 0;  // Received and sent.
+    std::size_t link_bytes = 0;         // Received and sent.
+    std::size_t open_result_bytes = 0;  // Estimated for all shards.
+    Duration minimum_step_duration{};
+  };
+  // Of the node's thread.
+  struct Round {
+    ShardRound shard;
     Duration batching_delay{};
     bool has_open_tokens = false;
     std::uint64_t sent_step_bytes = 0;  // Of dispatch and combine records, since the node's start.
+    bool is_worker_computing = false;   // Its calls are long, and need the CPUs.
   };
 
   // With `is_short_of_cpus`, the node never polls: the network stack needs its CPU.
@@ -33,21 +44,34 @@ class PollingPolicy {
 
   // Returns whether more input is likely to follow soon, and should not wait for a wake-up.
   [[nodiscard]] bool ExpectsInputAfter(const Round& round) {
-    const Time now = round.start_time;
-    if (round.batching_delay >= long_delay_) link_bound_end_ = now + kLinkBoundTime;
+    const Time now = round.shard.start_time;
     const bool has_sent_tokens =
         std::exchange(sent_step_bytes_, round.sent_step_bytes) != round.sent_step_bytes;
-    if (has_sent_tokens) commit_end_ = now + kCommitTime;
-    return allows_polling_ && now >= link_bound_end_ &&
-           (round.has_open_tokens || (round.link_bytes > 0 && now < commit_end_));
+    if (has_sent_tokens || round.has_open_tokens) commit_end_ = now + kStepEndTime;
+    return AllowsPolling(round.shard,
+                         round.batching_delay >= long_delay_ || round.is_worker_computing) &&
+           (round.has_open_tokens || (round.shard.link_bytes > 0 && now < commit_end_));
+  }
+
+  // The same for a plane, whose links carry only steps. Thread-safe.
+  [[nodiscard]] bool ExpectsPlaneInputAfter(const ShardRound& round) {
+    return AllowsPolling(round, /*is_step_long=*/false) && round.link_bytes > 0;
   }
 
  private:
-  Duration long_delay_;
-  bool allows_polling_;
+  [[nodiscard]] bool AllowsPolling(const ShardRound& round, bool is_step_long) {
+    if (is_step_long || round.open_result_bytes > kMaxOpenResultBytes ||
+        round.minimum_step_duration > kStepEndTime) {
+      long_step_end_.store(round.start_time + kStepEndTime, std::memory_order_relaxed);
+    }
+    return allows_polling_ && round.start_time >= long_step_end_.load(std::memory_order_relaxed);
+  }
+
+  const Duration long_delay_;
+  const bool allows_polling_;
   std::uint64_t sent_step_bytes_ = 0;
   Time commit_end_{};
-  Time link_bound_end_{};
+  std::atomic<Time> long_step_end_{};
 };
 
 }  // namespace hulmesh

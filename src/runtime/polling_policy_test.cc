@@ -11,30 +11,53 @@ constexpr Time kStart = 10s;
 
 TEST(PollingPolicyTest, PollsWhileTokensAreOpenUnlessTheHostIsShortOfCpus) {
   for (const bool is_short_of_cpus : {false, true}) {
-    EXPECT_EQ(PollingPolicy(1, is_short_of_cpus)
-                  .ExpectsInputAfter({.start_time = kStart, .has_open_tokens = true}),
+    PollingPolicy policy(/*nodes_per_cpu=*/1, is_short_of_cpus);
+    EXPECT_EQ(policy.ExpectsInputAfter({.shard = {kStart}, .has_open_tokens = true}),
               !is_short_of_cpus);
+    EXPECT_EQ(policy.ExpectsPlaneInputAfter({kStart, /*link_bytes=*/1000}), !is_short_of_cpus);
+    EXPECT_FALSE(policy.ExpectsPlaneInputAfter({kStart, /*link_bytes=*/0}));
   }
 }
 
 TEST(PollingPolicyTest, PollsAfterOtherMessagesOnlyDuringACommit) {
   PollingPolicy policy(/*nodes_per_cpu=*/1, /*is_short_of_cpus=*/false);
-  EXPECT_FALSE(policy.ExpectsInputAfter({.start_time = kStart, .link_bytes = 5000}));
-  PollingPolicy::Round round{.start_time = kStart, .link_bytes = 1000, .sent_step_bytes = 1000};
+  EXPECT_FALSE(policy.ExpectsInputAfter({.shard = {kStart, /*link_bytes=*/5000}}));
+  PollingPolicy::Round round{.shard = {kStart, /*link_bytes=*/1000}, .sent_step_bytes = 1000};
   EXPECT_TRUE(policy.ExpectsInputAfter(round));
-  round.start_time += PollingPolicy::kCommitTime / 2;
+  round.shard.start_time += PollingPolicy::kStepEndTime / 2;
   EXPECT_TRUE(policy.ExpectsInputAfter(round));
-  round.start_time += PollingPolicy::kCommitTime / 2;
+  round.shard.start_time += PollingPolicy::kStepEndTime / 2;
   EXPECT_FALSE(policy.ExpectsInputAfter(round));
 }
 
-TEST(PollingPolicyTest, DoesNotPollAtTheEndsOfStepsThatTheLinksLimit) {
-  PollingPolicy policy(/*nodes_per_cpu=*/1, /*is_short_of_cpus=*/false);
-  EXPECT_FALSE(policy.ExpectsInputAfter(
-      {.start_time = kStart, .batching_delay = 600us, .has_open_tokens = true}));
-  EXPECT_FALSE(policy.ExpectsInputAfter({.start_time = kStart + 100ms, .has_open_tokens = true}));
-  EXPECT_TRUE(policy.ExpectsInputAfter(
-      {.start_time = kStart + PollingPolicy::kLinkBoundTime, .has_open_tokens = true}));
+// Checks a policy whose latest round, at kStart, belonged to a long step.
+void ExpectNoPollingUntilStepEnd(PollingPolicy& policy) {
+  for (const Time now : {kStart + 40ms, kStart + PollingPolicy::kStepEndTime}) {
+    const bool has_ended = now == kStart + PollingPolicy::kStepEndTime;
+    EXPECT_EQ(policy.ExpectsInputAfter({.shard = {now}, .has_open_tokens = true}), has_ended);
+    EXPECT_EQ(policy.ExpectsPlaneInputAfter({now, /*link_bytes=*/1000}), has_ended);
+  }
+}
+
+TEST(PollingPolicyTest, StopsAllThreadsAfterABatchingDelayOrWhileTheWorkerComputes) {
+  for (const PollingPolicy::Round& round :
+       {PollingPolicy::Round{.shard = {kStart}, .batching_delay = 600us, .has_open_tokens = true},
+        PollingPolicy::Round{
+            .shard = {kStart}, .has_open_tokens = true, .is_worker_computing = true}}) {
+    PollingPolicy policy(/*nodes_per_cpu=*/1, /*is_short_of_cpus=*/false);
+    EXPECT_FALSE(policy.ExpectsInputAfter(round));
+    ExpectNoPollingUntilStepEnd(policy);
+  }
+}
+
+TEST(PollingPolicyTest, StopsAllThreadsDuringALargeStepOfOnePlane) {
+  for (const PollingPolicy::ShardRound& round :
+       {PollingPolicy::ShardRound{kStart, 1000, PollingPolicy::kMaxOpenResultBytes + 1},
+        PollingPolicy::ShardRound{kStart, 1000, 0, /*minimum_step_duration=*/100ms}}) {
+    PollingPolicy policy(/*nodes_per_cpu=*/1, /*is_short_of_cpus=*/false);
+    EXPECT_FALSE(policy.ExpectsPlaneInputAfter(round));
+    ExpectNoPollingUntilStepEnd(policy);
+  }
 }
 
 }  // namespace

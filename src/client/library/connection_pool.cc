@@ -14,8 +14,8 @@ namespace {
 
 // Up to this many writes take less time than waking the threads of their connections.
 constexpr std::size_t kMaxDirectWriteCount = 4;
-// One event loop keeps up with this many shards of its nodes.
-constexpr std::size_t kShardsPerThread = 4;
+// One event loop keeps up with this many nodes that have no data threads.
+constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 32;
 constexpr int kOtherDescriptorCount = 192;
 // A polling thread ignores its connections during a call of the task. If the call blocks
@@ -49,8 +49,8 @@ void SetTimerInterval(const FileDescriptor& timer, Duration interval) {
 std::size_t SelectThreadCount(const GroupDescription& group, int requested_count) {
   const std::size_t rank_count = group.ranks.size();
   if (requested_count > 0) return std::min<std::size_t>(requested_count, rank_count);
-  const std::size_t shard_count = rank_count * group.data_thread_count;
-  return std::min<std::size_t>({(shard_count + kShardsPerThread - 1) / kShardsPerThread, rank_count,
+  const std::size_t ranks_per_thread = group.data_thread_count > 1 ? 1 : kRanksPerThread;
+  return std::min<std::size_t>({(rank_count + ranks_per_thread - 1) / ranks_per_thread,
                                 static_cast<std::size_t>(GetAvailableCpuCount()), kMaxThreadCount});
 }
 
@@ -208,7 +208,7 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
     const PollingHint hint = ServeConnections(stop, loop);
     loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, ReadClock());
   }
-  loop.poller.Stop();
+  loop.poller.RestoreTimeSlice();
   SetTimerInterval(loop.timer, {});
   RequestWakeups(loop);
 }

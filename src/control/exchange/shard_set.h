@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "dataplane/api/shard_channel.h"
@@ -10,12 +10,12 @@ namespace hulmesh {
 // The shards of one machine, with their latest status.
 class ShardSet {
  public:
-  // The channels must outlive the set. With a `max_small_token_count`, the last of several shards
+  // The channels must outlive the set. With `get_max_small_token_count`, the last of several shards
   // gets the batches of at most that many tokens, and no others.
   explicit ShardSet(std::vector<ShardChannel*> channels,
-                    std::optional<std::uint32_t> max_small_token_count = std::nullopt)
+                    std::function<std::size_t()> get_max_small_token_count = {})
       : channels_(std::move(channels)),
-        max_small_token_count_(max_small_token_count),
+        get_max_small_token_count_(std::move(get_max_small_token_count)),
         statuses_(channels_.size()) {}
 
   [[nodiscard]] std::size_t GetCount() const { return channels_.size(); }
@@ -23,9 +23,9 @@ class ShardSet {
   // A token stays on this shard on every machine, so only its source decides.
   [[nodiscard]] std::size_t SelectShard(MachineId source, std::uint32_t token_index,
                                         std::uint32_t token_count) const {
-    const std::size_t count = GetCount() - (max_small_token_count_ ? 1 : 0);
-    return count == 0 || token_count <= max_small_token_count_ ? count
-                                                               : (source + token_index) % count;
+    const std::size_t count = GetCount() - (get_max_small_token_count_ ? 1 : 0);
+    const bool is_small = get_max_small_token_count_ && token_count <= get_max_small_token_count_();
+    return count == 0 || is_small ? count : (source + token_index) % count;
   }
   void BroadcastCommand(const ShardCommand& command) const {
     for (ShardChannel* channel : channels_) channel->SendCommand(command);
@@ -40,7 +40,7 @@ class ShardSet {
 
  private:
   const std::vector<ShardChannel*> channels_;
-  const std::optional<std::uint32_t> max_small_token_count_;
+  const std::function<std::size_t()> get_max_small_token_count_;
   std::vector<shard_event::ShardStatus> statuses_;
 };
 
