@@ -30,6 +30,8 @@ def format_tail(report: Report) -> str:
         f" slowdown {times['mean_slowdown']:.2f}"
         for name, times in report["jobs"].items()
     ]
+    if max_steps := report["max_step_seconds_by_machine"]:
+        jobs.append(f"worst machine {max(max_steps, key=max_steps.get)}")
     return (
         f"{' | '.join(jobs)} | epochs {summary['epoch_count']}"
         f" | refused {summary['refused_count']} | lost {summary['lost_count']}"

@@ -26,8 +26,8 @@ struct InstallSnapshot {
   std::shared_ptr<const ForwardingSnapshot> snapshot;
 };
 
-// Stops the sources, and voids the trees and partial sums of two-call steps. It must be applied
-// before the shard's transport begins the next epoch.
+// Stops the sources until their next round. It must be applied before the shard's transport begins
+// the next epoch.
 struct EndEpoch {};
 
 // Stops the expert work for all machines but `sources`.
