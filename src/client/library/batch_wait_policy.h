@@ -18,6 +18,7 @@ class BatchWaitPolicy {
   static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
   // Rows and outputs of this size stay in a core's share of the cache.
   static constexpr std::size_t kCachedBytes = 1 << 20;
+  static constexpr Duration kMaxTurnTime = std::chrono::milliseconds(20);
 
   // Records a batch in which `expert_count` different experts had `row_count` rows in all.
   void RecordBatch(std::size_t expert_count, std::size_t row_count, Duration duration) {
@@ -49,6 +50,15 @@ class BatchWaitPolicy {
     return weight_ == 0 ||
            GetFixedSeconds(row_count) + row_seconds_ * static_cast<double>(row_count) >=
                ConvertToSeconds(kMinUsefulTime);
+  }
+
+  // Returns how many rows a batch may have while other jobs wait for it: those of kMaxTurnTime, or
+  // as many as keep the fixed cost of a call at a tenth.
+  [[nodiscard]] std::size_t GetTurnRowCount() const {
+    const double seconds =
+        std::max(ConvertToSeconds(kMaxTurnTime), 10 * expert_seconds_ * max_expert_count_);
+    return row_seconds_ * UINT32_MAX <= seconds ? UINT32_MAX
+                                                : static_cast<std::size_t>(seconds / row_seconds_);
   }
 
   // Returns how long `row_count` rows wait, if `remaining_count` more are expected in their step.

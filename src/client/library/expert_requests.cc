@@ -31,7 +31,11 @@ std::span<std::uint8_t* const> RequestRows::MoveRows(std::span<std::uint8_t* con
 }
 
 void ExpertRequests::Add(const ExpertRequest& request) {
-  if (requests_.empty()) model_hash_ = request.model_hash;
+  if (requests_.empty()) {
+    job_ = request.call.job;
+    has_high_priority_ = request.has_high_priority;
+    model_hash_ = request.model_hash;
+  }
   if (model_hash_ != request.model_hash) model_hash_.reset();
   requests_.push_back({request.request_id, static_cast<std::uint32_t>(request.slots.size())});
   for (const SlotAssignment& slot : request.slots)

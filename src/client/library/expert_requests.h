@@ -58,11 +58,16 @@ class ExpertRequests {
   [[nodiscard]] std::span<const Slot> GetSlots() const { return slots_; }
   // Of the rows of all slots.
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
+  // These two are those of the first request.
+  [[nodiscard]] JobId GetJob() const { return job_; }
+  [[nodiscard]] bool HasHighPriority() const { return has_high_priority_; }
   // Returns std::nullopt unless all requests have the same one.
   [[nodiscard]] std::optional<std::uint64_t> GetModelHash() const { return model_hash_; }
 
  private:
   std::vector<Request> requests_;
+  JobId job_ = 0;
+  bool has_high_priority_ = false;
   std::optional<std::uint64_t> model_hash_;
   std::vector<Slot> slots_;
   std::vector<std::shared_ptr<RequestRows>> row_sets_;

@@ -77,6 +77,7 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
   if (rank.requests.empty()) waiting_ranks_.push_back(rank_index);
   for (ExpertRequests& requests : request_sets) {
     rank.queued_slot_count += requests.GetSlots().size();
+    rank.turns.RecordArrival(requests.GetJob());
     rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
   }
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
@@ -168,6 +169,22 @@ void ExpertService::RunWatchdog(const std::stop_token& stop) {
   }
 }
 
+std::size_t ExpertService::SelectTurn(Rank& rank) {
+  std::deque<QueuedRequests>& queue = rank.requests;
+  if (!rank.turns.IsShared()) return queue.size();
+  std::vector<WorkerTurns::RequestSet> sets;
+  sets.reserve(queue.size());
+  for (const auto& [generation, requests, lease] : queue)
+    sets.push_back({requests.GetJob(), requests.HasHighPriority(), requests.GetSlots().size()});
+  std::vector<std::size_t> batch = rank.turns.SelectBatch(sets, policy_.GetTurnRowCount());
+  std::ranges::sort(batch);
+  for (std::size_t position = 0; position < batch.size(); ++position) {
+    const auto selected = queue.begin() + static_cast<std::ptrdiff_t>(batch[position]);
+    std::rotate(queue.begin() + static_cast<std::ptrdiff_t>(position), selected, selected + 1);
+  }
+  return batch.size();
+}
+
 void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   thread_local Workspace workspace;
   std::unique_lock<std::mutex> lock(mutex_);
@@ -189,6 +206,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       ++free_call_count_;
       continue;
     }
+    const std::size_t turn_set_count = SelectTurn(rank);
     workspace.rank = &rank;
     workspace.cancellation_count = cancellation_count_;
     workspace.connection = &connections_[rank_index];
@@ -208,7 +226,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       workspace.requests.Append(std::move(queue.front().requests));
       leases.push_back(std::move(queue.front().lease));
       queue.pop_front();
-    } while (!queue.empty() && takes_requests(queue.front()));
+    } while (leases.size() < turn_set_count && takes_requests(queue.front()));
     const std::size_t slot_count = workspace.requests.GetSlots().size();
     rank.queued_slot_count -= slot_count;
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);

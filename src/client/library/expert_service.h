@@ -12,6 +12,7 @@
 #include "client/library/batch_wait_policy.h"
 #include "client/library/connection_pool.h"
 #include "client/library/worker_calls.h"
+#include "client/library/worker_turns.h"
 
 namespace hulmesh::internal {
 
@@ -49,6 +50,7 @@ class ExpertService {
   struct Rank {
     std::deque<QueuedRequests> requests;
     std::size_t queued_slot_count = 0;
+    WorkerTurns turns;
     Lease lease;
     ExpertBatchEnd batch_end;  // The latest one.
     RangeSet cancelled_ids;
@@ -65,6 +67,8 @@ class ExpertService {
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
   void WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
+  // Moves the requests that have the turn to the front of the rank's, and returns their count.
+  [[nodiscard]] std::size_t SelectTurn(Rank& rank);
   [[nodiscard]] bool CanStartCall() const {
     return !waiting_ranks_.empty() && free_call_count_ > 0;
   }

@@ -198,6 +198,7 @@ void RankConnection::AddWorkerRequest(const ExpertRequest& request) {
   if (group_.data_thread_count > 1)
     step_size_.AddRequest(request.source, request.call, request.slots.size());
   if (!std::exchange(has_open_requests_, true) ||
+      expert_requests_.back().GetJob() != request.call.job ||
       expert_requests_.back().GetByteCount() >= kRequestSetBytes) {
     const auto rows = std::make_shared<RequestRows>(stream_->RetainInput());
     shared_rows_.push_back(rows);

@@ -1,0 +1,49 @@
+# Isolating jobs
+
+## Problem
+
+A large job slowed a decoding one about 3 times at 5 Mbit/s, although jobs already took turns of 8 KiB on links. At a worker with 0.2 ms a row, a step of one token waited up to 6.7 s behind
+a prefill of 32,768. All figures are from real processes on a shared 32-core host at a load of 60 to 120, so they are noisy.
+
+| Queue | Why a small step waited |
+|---|---|
+| Link | A turn is 13 ms at 5 Mbit/s, and the small job waited for the rest of one on each hop, and for a whole one after its own 8 KiB |
+| Node | A busy node ignores its sockets between two rounds |
+| Worker | It took all queued rows, of any job, into one batch |
+
+## One policy for links and workers
+
+| Option | Verdict |
+|---|---|
+| Shorter turns | Not built. Each change of the job costs a step tag, and the small job still waits for every other turn. |
+| Strict priority | Not built. It helps only callers that ask, and a busy high-priority job would time the others out. |
+| **Start-time fair queueing with a burst** | A job below its share goes first without any option. Priority is a weight of 15, so it needs no second queue and starves nobody. |
+
+The records of a job that goes first also end the neighbor's batching delay, with the wake-up that control messages use. Waking for every small step would defeat batching on 512 machines, so a normal
+job wakes only beside one that has used a whole burst alone.
+
+At a worker, a limit on all batches would repeat each expert's fixed cost in a lone prefill. So batches are limited only within 64 batches of another job's request, to 20 ms or ten times that fixed cost.
+The first step of a job that arrives during a lone prefill still waits for the running batch. Small jobs that fit one batch share it, as the engines of vLLM must.
+
+## Results
+
+`tools/fault_tails --fault large_job --link-rate 5Mbit`, mean slowdown, without priorities. The link's turns and the wake-up were not measured apart.
+
+| | Dependent job | Independent job |
+|---|---|---|
+| Before | 2.16, 2.61 | 2.32, 2.89 |
+| After | 1.45, 1.64 | 1.44, 2.07 |
+
+The first run of each pair was on the busier host, which slows the healthy passes and so flatters the ratio. The target of 1.5 is therefore not shown. A record is not preempted, and takes 3 ms at that rate;
+on an idle emulated link it leaves at once. That may be the rest, but it was not measured.
+
+At the workers, with two prefills for each of the two kinds of expert function:
+
+| | Longest decode step, s | Prefill, s |
+|---|---|---|
+| The links' turns alone | 3.4, 6.7, 4.8, 6.6 | 6.8 to 7.0 |
+| A limit that only arrivals renew | 5.2, 5.1, 4.5, 4.9 | 7.0 to 7.4 |
+| Kept: a batch that finds two jobs renews it too | 0.08, 0.13, 0.98, 0.08 | 7.8 to 8.2 |
+
+The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200, and is
+not explained; the worker had seen only batches of a few rows by then, so its cost estimate may have been poor. The prefill now shares its time with about 200 decode steps.

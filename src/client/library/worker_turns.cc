@@ -1,0 +1,58 @@
+#include "client/library/worker_turns.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <utility>
+
+namespace hulmesh::internal {
+
+void WorkerTurns::RecordArrival(JobId job) {
+  const JobId previous_job = std::exchange(latest_job_, job);
+  if (previous_job != 0 && previous_job != job) shared_batch_count_ = kRememberedBatchCount;
+}
+
+std::vector<std::size_t> WorkerTurns::SelectBatch(std::span<const RequestSet> sets,
+                                                  std::size_t max_slot_count) {
+  std::size_t slot_count = 0;
+  bool has_one_job = true;
+  bool has_one_class = true;
+  for (const RequestSet& set : sets) {
+    slot_count += set.slot_count;
+    has_one_job &= set.job == sets.front().job;
+    has_one_class &= set.has_high_priority == sets.front().has_high_priority;
+  }
+  shared_batch_count_ = has_one_job ? shared_batch_count_ - 1 : kRememberedBatchCount;
+  std::vector<std::size_t> batch;
+  if (slot_count <= max_slot_count && has_one_class) {
+    batch.resize(sets.size());
+    std::iota(batch.begin(), batch.end(), 0);
+    return batch;
+  }
+  std::map<JobId, std::vector<std::size_t>> indexes;  // Descending.
+  for (std::size_t index = sets.size(); index-- > 0;) indexes[sets[index].job].push_back(index);
+  for (const auto& [job, job_indexes] : indexes)
+    turns_.AddJob(job, sets[job_indexes.back()].has_high_priority);
+  const bool is_overtaking = turns_.IsOvertaking();
+  for (slot_count = 0; !indexes.empty();) {
+    const auto job = indexes.find(turns_.GetJob());
+    const RequestSet& set = sets[job->second.back()];
+    // The replies of a job that goes first must not wait for the rows that it has overtaken.
+    if (!batch.empty() && (slot_count + set.slot_count > max_slot_count ||
+                           (is_overtaking && !turns_.IsOvertaking()) ||
+                           set.has_high_priority != sets[batch.front()].has_high_priority)) {
+      break;
+    }
+    batch.push_back(job->second.back());
+    job->second.pop_back();
+    slot_count += set.slot_count;
+    turns_.Charge(static_cast<std::int64_t>(set.slot_count));
+    if (!job->second.empty()) continue;
+    turns_.RemoveJob(job->first);
+    indexes.erase(job);
+  }
+  for (const auto& [job, job_indexes] : indexes) turns_.RemoveJob(job);
+  return batch;
+}
+
+}  // namespace hulmesh::internal

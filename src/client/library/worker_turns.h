@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/job_turns.h"
+
+namespace hulmesh::internal {
+
+// Divides the requests that wait for one rank's experts into batches, so that no job waits for all
+// rows of another. Small jobs still share a batch. Not thread-safe. Measurements:
+// journal/job-isolation.md.
+class WorkerTurns {
+ public:
+  // Requests of one job, which run in the same batch.
+  struct RequestSet {
+    JobId job = 0;
+    bool has_high_priority = false;
+    std::size_t slot_count = 0;
+  };
+
+  void RecordArrival(JobId job);
+  // False while one job has the worker to itself; its batches then need no limit.
+  [[nodiscard]] bool IsShared() const { return shared_batch_count_ > 0; }
+  // Returns the indexes of the next batch in `sets`, which is not empty. It has at least one set,
+  // and otherwise at most `max_slot_count` slots. Each job's sets stay in order.
+  [[nodiscard]] std::vector<std::size_t> SelectBatch(std::span<const RequestSet> sets,
+                                                     std::size_t max_slot_count);
+
+ private:
+  // A job that pauses between its steps is expected for this many batches.
+  static constexpr int kRememberedBatchCount = 64;
+
+  JobTurns turns_{/*turn_amount=*/64, /*burst_amount=*/1024};  // In slots.
+  JobId latest_job_ = 0;
+  int shared_batch_count_ = 0;
+};
+
+}  // namespace hulmesh::internal

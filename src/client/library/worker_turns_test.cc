@@ -1,0 +1,52 @@
+#include "client/library/worker_turns.h"
+
+#include <gmock/gmock.h>
+
+namespace hulmesh::internal {
+namespace {
+
+using testing::ElementsAre;
+using Sets = std::vector<WorkerTurns::RequestSet>;
+
+TEST(WorkerTurnsTest, SmallJobsShareABatch) {
+  EXPECT_THAT(WorkerTurns().SelectBatch(Sets{{1, false, 4}, {2, false, 4}, {1, false, 4}}, 100),
+              ElementsAre(0, 1, 2));
+}
+
+TEST(WorkerTurnsTest, SmallJobRunsAloneBeforeTheRowsOfALargeOne) {
+  WorkerTurns turns;
+  Sets sets(10, {1, false, 100});
+  for (int count = 0; count < 20; ++count)
+    EXPECT_THAT(turns.SelectBatch(sets, 250), ElementsAre(0, 1));
+  sets.push_back({2, false, 4});
+  EXPECT_THAT(turns.SelectBatch(sets, 250), ElementsAre(10));
+}
+
+TEST(WorkerTurnsTest, HighPriorityGetsMostBatchesButNotAll) {
+  WorkerTurns turns;
+  int high_count = 0;
+  for (int count = 0; count < 1600; ++count)
+    high_count +=
+        turns.SelectBatch(Sets{{1, false, 100}, {2, true, 100}}, 1000).front() == 1 ? 1 : 0;
+  EXPECT_NEAR(high_count, 1500, 20);
+}
+
+TEST(WorkerTurnsTest, LimitsBatchesOnlyWhileAnotherJobIsRecent) {
+  WorkerTurns turns;
+  turns.RecordArrival(1);
+  turns.RecordArrival(1);
+  EXPECT_FALSE(turns.IsShared());
+  turns.RecordArrival(2);
+  // Only one job's requests arrive from here on, but they still meet those of the other.
+  for (int round = 0; round < 100; ++round) {
+    turns.RecordArrival(2);
+    std::ignore = turns.SelectBatch(Sets{{1, false, 1}}, 1);
+    std::ignore = turns.SelectBatch(Sets{{1, false, 1}, {2, false, 1}}, 1);
+  }
+  int count = 0;
+  for (; turns.IsShared(); ++count) std::ignore = turns.SelectBatch(Sets{{2, false, 1}}, 1);
+  EXPECT_EQ(count, 64);
+}
+
+}  // namespace
+}  // namespace hulmesh::internal
