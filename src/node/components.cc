@@ -243,8 +243,8 @@ void RebalancerAdapter::Log(LogLevel level, std::string_view message) {
   node_.environment.Log(level, message);
 }
 
-void ShardAdapter::SendToClient(ConnectionId connection, ByteView messages) {
-  node_.clients.SendToClient(connection, messages);
+void ShardAdapter::SendToClient(ConnectionId connection, ByteView messages, ByteView row) {
+  node_.clients.SendWithRow(connection, messages, row);
 }
 
 void ShardAdapter::StoreResult(const SourceId& source, const TokenResult& result,

@@ -83,7 +83,7 @@ class RebalancerAdapter final : public RebalancerHost {
 class ShardAdapter final : public ShardEnvironment {
  public:
   explicit ShardAdapter(NodeComponents& node) : node_(node) {}
-  void SendToClient(ConnectionId connection, ByteView messages) override;
+  void SendToClient(ConnectionId connection, ByteView messages, ByteView row) override;
   void StoreResult(const SourceId& source, const TokenResult& result,
                    const BackupPaths& paths) override;
 
@@ -95,7 +95,10 @@ class ClientAdapter final : public ClientChannel {
  public:
   explicit ClientAdapter(NodeEnvironment& environment) : environment_(environment) {}
   void SendToClient(ConnectionId connection, ByteView messages) override {
-    if (connection != 0) environment_.SendToClient(connection, messages);
+    SendWithRow(connection, messages, {});
+  }
+  void SendWithRow(ConnectionId connection, ByteView messages, ByteView row) {
+    if (connection != 0) environment_.SendToClient(connection, messages, row);
   }
   [[nodiscard]] bool IsClientRunnable(ConnectionId connection) const override {
     return environment_.IsClientRunnable(connection);

@@ -28,8 +28,8 @@ class NodeEnvironment {
  public:
   virtual ~NodeEnvironment() = default;
 
-  // Appends to the connection's output. Ignored if the connection is closed.
-  virtual void SendToClient(ConnectionId connection, ByteView bytes) = 0;
+  // Appends `bytes` and `row` to the connection's output. Ignored if the connection is closed.
+  virtual void SendToClient(ConnectionId connection, ByteView bytes, ByteView row) = 0;
   // Returns the connection's output that waits in this process. By default there is none.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId /*connection*/) const { return 0; }
   // Within HandleClientBytes: returns an object that keeps those bytes valid, and that any thread

@@ -203,10 +203,10 @@ void ShardPlane::HandleUnicast(Channel channel, MachineId sender, ByteView messa
       plane_output::BackupReceived{transport_.GetEpoch(), sender, std::move(block)});
 }
 
-void ShardPlane::SendToClient(ConnectionId connection, ByteView messages) {
-  if (write_to_client_ && write_to_client_(connection, messages)) return;
+void ShardPlane::SendToClient(ConnectionId connection, ByteView messages, ByteView row) {
+  if (write_to_client_ && write_to_client_(connection, messages, row)) return;
   output_.emplace_back(
-      plane_output::ClientMessages{connection, Bytes(messages.begin(), messages.end())});
+      plane_output::ClientMessages{connection, ConcatenateBytes({{messages, row}})});
 }
 
 void ShardPlane::StoreResult(const SourceId& source, const TokenResult& result,

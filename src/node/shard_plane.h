@@ -20,7 +20,8 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
  public:
   // Sends messages to a client, before all that the Node sends later, or returns false. Its result
   // must be the same throughout an open connection.
-  using ClientWriter = std::function<bool(ConnectionId connection, ByteView messages)>;
+  using ClientWriter =
+      std::function<bool(ConnectionId connection, ByteView messages, ByteView row)>;
 
   // `memory` is the Node's, and must outlive the plane. The messages that `write_to_client` does
   // not take pass through the Node.
@@ -71,7 +72,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
 
   void HandleNeighborMessage(Port port, ByteView message) override;
   void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
-  void SendToClient(ConnectionId connection, ByteView messages) override;
+  void SendToClient(ConnectionId connection, ByteView messages, ByteView row) override;
   void StoreResult(const SourceId& source, const TokenResult& result,
                    const BackupPaths& paths) override;
 

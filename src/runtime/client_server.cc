@@ -104,11 +104,11 @@ void ClientServer::RecordOutputProgress(Client& client) {
   client.stall_start = client.socket.GetOutputBytes() > 0 ? ReadClock() : kNever;
 }
 
-bool ClientServer::WriteToSharedMemory(ConnectionId client, ByteView bytes) {
+bool ClientServer::WriteToSharedMemory(ConnectionId client, ByteView bytes, ByteView row) {
   const std::lock_guard lock(output_mutex_);
   const auto found = clients_.find(client);
   if (found == clients_.end() || !found->second.socket.HasSharedMemory()) return false;
-  if (!found->second.is_closing) found->second.socket.Queue(bytes);
+  if (!found->second.is_closing) found->second.socket.Queue(bytes, row);
   return true;
 }
 
@@ -119,10 +119,10 @@ void ClientServer::FlushSharedMemory(ConnectionId client) {
     RecordOutputProgress(found->second);
 }
 
-void ClientServer::SendToClient(ConnectionId client, ByteView bytes) {
+void ClientServer::SendToClient(ConnectionId client, ByteView bytes, ByteView row) {
   const std::lock_guard lock(output_mutex_);
   const auto found = clients_.find(client);
-  if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes);
+  if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes, row);
 }
 
 std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {

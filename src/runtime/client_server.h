@@ -53,12 +53,12 @@ class ClientServer {
 
   // As SendToClient, and in one order with its calls. Returns false, and sends nothing, if `client`
   // has no shared memory. Requires that the Handler has had bytes of `client`.
-  [[nodiscard]] bool WriteToSharedMemory(ConnectionId client, ByteView bytes);
+  [[nodiscard]] bool WriteToSharedMemory(ConnectionId client, ByteView bytes, ByteView row = {});
   // As Flush, after WriteToSharedMemory has returned true for `client`.
   void FlushSharedMemory(ConnectionId client);
 
   // As in NodeEnvironment.
-  void SendToClient(ConnectionId client, ByteView bytes);
+  void SendToClient(ConnectionId client, ByteView bytes, ByteView row = {});
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
   [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) {
     return clients_.at(client).socket.RetainInput();

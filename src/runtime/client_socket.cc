@@ -42,10 +42,15 @@ void ClientSocket::EndWithError(const Error& error) {
   has_ended_ = true;
 }
 
-void ClientSocket::Queue(ByteView bytes) {
+void ClientSocket::Queue(ByteView bytes, ByteView row) {
+  UpdateWakeup(bytes);
+  Append(bytes);
+  if (!row.empty()) Append(row);
+}
+
+void ClientSocket::Append(ByteView bytes) {
   if (!shared_) return socket_.Queue(bytes);
   if (is_shut_down_) return;
-  UpdateWakeup(bytes);
   if (overflow_.empty()) bytes = bytes.subspan(shared_->Write(bytes));
   if (bytes.empty()) return;
   if (overflow_.empty() || overflow_.back().size() + bytes.size() > overflow_.back().capacity()) {
@@ -70,10 +75,13 @@ void ClientSocket::UpdateWakeup(ByteView messages) {
     return messages.size() > sizeof(std::uint32_t) &&
            ClientMessageType{messages[sizeof(std::uint32_t)]} == type;
   };
-  while (starts_with(ExpertRequest::kType))
-    deferred_request_bytes_ += TakeClientMessage(messages).value().body.size();
-  while (starts_with(ResultRow::kType))
-    deferred_result_bytes_ += TakeClientMessage(messages).value().body.size();
+  const auto take_message = [&] {
+    const std::size_t size = sizeof(std::uint32_t) + LoadUnaligned<std::uint32_t>(messages.data());
+    messages = messages.subspan(std::min(size, messages.size()));
+    return size;
+  };
+  while (starts_with(ExpertRequest::kType)) deferred_request_bytes_ += take_message();
+  while (starts_with(ResultRow::kType)) deferred_result_bytes_ += take_message();
   needs_wakeup_ |= !messages.empty() || deferred_request_bytes_ >= kMaxDeferredRequestBytes ||
                    deferred_result_bytes_ > (is_polling_ ? 0 : kMaxDeferredResultBytes);
 }

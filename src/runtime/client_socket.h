@@ -37,9 +37,10 @@ class ClientSocket {
   }
   // Returns the number of new bytes.
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
-  // Takes whole messages. Rows alone wake the client only when many have collected, since the
-  // message that lets it act on them follows. A client that polls gets results at the next flush.
-  void Queue(ByteView bytes);
+  // Takes whole messages, the last of which ends with `row`. Rows alone wake the client only when
+  // many have collected, since the message that lets it act on them follows. A client that polls
+  // gets results at the next flush.
+  void Queue(ByteView bytes, ByteView row);
   // Returns whether the client has accepted any of the output that waited, or none did.
   [[nodiscard]] bool Flush(const PollSet& poll_set);
   // The same. Requires HasSharedMemory.
@@ -49,6 +50,7 @@ class ClientSocket {
 
  private:
   void EndWithError(const Error& error);
+  void Append(ByteView bytes);
   void WriteOverflow();
   void UpdateWakeup(ByteView messages);
 

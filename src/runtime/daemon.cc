@@ -125,8 +125,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
 
-  void SendToClient(ConnectionId client, ByteView bytes) override {
-    clients_.SendToClient(client, bytes);
+  void SendToClient(ConnectionId client, ByteView bytes, ByteView row) override {
+    clients_.SendToClient(client, bytes, row);
   }
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const override {
     return clients_.GetUnreadBytes(client);

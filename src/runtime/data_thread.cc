@@ -80,8 +80,8 @@ void DataThread::Run(const std::stop_token& stop_token) {
 
 void DataThread::RunPlane(const std::stop_token& stop_token) {
   std::set<ConnectionId> unflushed_clients;
-  const auto write_to_client = [&](ConnectionId client, ByteView messages) {
-    const bool is_written = clients_.WriteToSharedMemory(client, messages);
+  const auto write_to_client = [&](ConnectionId client, ByteView messages, ByteView row) {
+    const bool is_written = clients_.WriteToSharedMemory(client, messages, row);
     if (is_written) unflushed_clients.insert(client);
     return is_written;
   };

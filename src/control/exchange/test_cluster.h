@@ -53,7 +53,7 @@ class TestMachine final : public ShardEnvironment, public ResultWriter {
     }
     exchange = std::make_unique<Exchange>(
         ExchangeContext{config, machine, registry, ShardSet(channels), *this, memory,
-                        std::bind_front(&TestMachine::SendToClient, this), now});
+                        std::bind_front(&TestMachine::HandleMessages, this), now});
   }
 
   [[nodiscard]] std::size_t GetOpenTokenCount() const {
@@ -62,7 +62,10 @@ class TestMachine final : public ShardEnvironment, public ResultWriter {
     return count;
   }
 
-  void SendToClient(ConnectionId connection, ByteView messages) override {
+  void SendToClient(ConnectionId connection, ByteView messages, ByteView row) override {
+    HandleMessages(connection, ConcatenateBytes({{messages, row}}));
+  }
+  void HandleMessages(ConnectionId connection, ByteView messages) {
     while (const std::optional<ClientMessageView> message = TakeClientMessage(messages)) {
       if (message->type == ExpertRequest::kType) {
         const auto request = Decode<ExpertRequest>(message->body);

@@ -113,8 +113,7 @@ void ExpertHost::OpenRequest(const ExpertWork& work) {
 }
 
 void ExpertHost::SendRequest(const ExpertWork& work) {
-  context_.environment.SendToClient(
-      GetWorker().connection, EncodeExpertRequest(first_request_id_ + requests_.size(), work));
+  SendToWorker(EncodeRequestHead(first_request_id_ + requests_.size(), work), work.row);
   OpenRequest(work);
   monitor_.HandleRequest(requests_.size(), context_.now);
   batcher_.AddRequest(work.source, work.relay->GetTag().GetCall(), work.slots, work.row.size(),
@@ -264,8 +263,7 @@ void ExpertHost::StopCancelledWork() {
   const bool needs_reply = std::exchange(has_timeout_, false);
   if (GetWorker().connection != 0) {
     if (needs_reply) busy_reply_count_ = ++awaited_reply_count_;
-    context_.environment.SendToClient(
-        GetWorker().connection, EncodeClientMessage(RequestsCancelled{request_ids, needs_reply}));
+    SendToWorker(EncodeClientMessage(RequestsCancelled{request_ids, needs_reply}));
   }
   // The emulated device skips the rows too.
   Time previous_time = context_.now;
@@ -291,12 +289,10 @@ void ExpertHost::Poll() {
   if (monitor_.Poll(context_.now)) {
     // A hedge can lead to the cancellation of all requests, and the worker would then stay silent.
     ++awaited_reply_count_;
-    context_.environment.SendToClient(GetWorker().connection,
-                                      EncodeClientMessage(RequestsCancelled{.needs_reply = true}));
+    SendToWorker(EncodeClientMessage(RequestsCancelled{.needs_reply = true}));
   }
   if (context_.now >= batcher_.GetDeadline()) {
-    context_.environment.SendToClient(GetWorker().connection,
-                                      EncodeClientMessage(batcher_.EndBatch()));
+    SendToWorker(EncodeClientMessage(batcher_.EndBatch()));
   }
 }
 

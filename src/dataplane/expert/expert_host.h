@@ -77,6 +77,9 @@ class ExpertHost {
   };
 
   [[nodiscard]] const WorkerSnapshot& GetWorker() const { return context_.snapshot->worker; }
+  void SendToWorker(ByteView messages, ByteView row = {}) {
+    context_.environment.SendToClient(GetWorker().connection, messages, row);
+  }
   // Answers all slots of `work` as unavailable and returns true, unless the worker may serve them.
   [[nodiscard]] bool RejectUnavailableWork(const ExpertWork& work);
   // Returns the slots of `work` that retained requests answer.

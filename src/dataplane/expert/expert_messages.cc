@@ -1,10 +1,11 @@
 #include "dataplane/expert/expert_messages.h"
 
+#include "protocol/message_head.h"
+
 namespace hulmesh {
 
-ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work) {
+ByteView EncodeRequestHead(std::uint64_t request_id, const ExpertWork& work) {
   thread_local ExpertRequest request;
-  thread_local Bytes message;
   const StepTag tag = work.relay->GetTag();
   request.slots.assign(work.slots.begin(), work.slots.end());
   request = {.request_id = request_id,
@@ -15,12 +16,9 @@ ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work) {
              .source = work.source,
              .token_index = work.token_index,
              .slots = std::move(request.slots),
-             .row = work.row,
              .model_hash = tag.model_hash,
              .has_high_priority = tag.has_high_priority != 0};
-  message.clear();
-  AppendClientMessage(request, message);
-  return message;
+  return EncodeMessageHead(request, work.row.size());
 }
 
 void ValidateExpertReply(const ClusterConfig& config, const ExpertReply& reply, SlotMask slots,

@@ -5,8 +5,8 @@
 // What the hosts of one-call and two-call steps share.
 namespace hulmesh {
 
-// Returns the encoded ExpertRequest for `work`, which is valid until the next call.
-[[nodiscard]] ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work);
+// Returns the encoded ExpertRequest for `work` without its row. It is valid until the next call.
+[[nodiscard]] ByteView EncodeRequestHead(std::uint64_t request_id, const ExpertWork& work);
 
 // Throws CorruptData unless `reply` fits a request for `slots`. With `allows_sum`, it may have one
 // term for all of them.

@@ -36,7 +36,7 @@ void TwoCallHost::SendHeldRequests() {
     if (!has_changed || std::ranges::all_of(held.slots, [&](const SlotAssignment& slot) {
           return ContainsExpert(placement.required_experts, held.layer, slot.expert);
         })) {
-      context_.environment.SendToClient(connection_, held_messages_.front());
+      context_.environment.SendToClient(connection_, held_messages_.front(), {});
     } else {
       FailRequest(requests_[static_cast<std::uint32_t>(held.request_id)]);
     }
@@ -125,16 +125,16 @@ void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index)
   requests_.push_back({{GetSlotMask(work.slots), context_.config.GetResultRowBytes()},
                        std::exchange(first_index, index)});
   requests_.back().AddAttempt(work);
-  const ByteView message =
-      EncodeExpertRequest(ShardContext::kTwoCallRequestFlag | context_.GetRequestIdBase() |
-                              (std::uint64_t{number_} << 32U) | index,
-                          work);
+  const ByteView head =
+      EncodeRequestHead(ShardContext::kTwoCallRequestFlag | context_.GetRequestIdBase() |
+                            (std::uint64_t{number_} << 32U) | index,
+                        work);
   if (state_ == State::kDispatching) {
-    context_.environment.SendToClient(connection_, message);
+    context_.environment.SendToClient(connection_, head, work.row);
   } else {
     if (held_messages_.empty())
       held_change_position_ = context_.snapshot->placement->change_position;
-    held_messages_.emplace_back(message.begin(), message.end());
+    held_messages_.push_back(ConcatenateBytes({{head, work.row}}));
   }
 }
 

@@ -1,13 +1,15 @@
 #include "dataplane/source/source.h"
 
 #include "dataplane/expert/expert_batcher.h"
+#include "protocol/message_head.h"
 
 namespace hulmesh {
 namespace {
 
 // Bounds the time for which one source delays the node's other work.
 constexpr int kSentTokensPerPoll = 32;
-constexpr std::size_t kClientBatchBytes = 32 << 10;
+// Shorter results are collected, since the shards take turns at the connection.
+constexpr std::size_t kClientBatchBytes = 8 << 10;
 
 }  // namespace
 
@@ -199,12 +201,16 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
   --unfinished_count_;
   SetStage(token_index, Stage::kIdle);
   refused_count_ += refused_slots != 0 ? 1 : 0;
-  AppendClientMessage(ResultRow{tag_.index, result}, client_output_);
-  if (client_output_.size() >= kClientBatchBytes) FlushClientOutput();
+  const ByteView head =
+      EncodeMessageHead(ResultRow{tag_.index, {token_index, refused_slots}}, result.row.size());
+  client_output_.insert(client_output_.end(), head.begin(), head.end());
+  if (client_output_.size() + result.row.size() >= kClientBatchBytes)
+    return FlushClientOutput(result.row);
+  client_output_.insert(client_output_.end(), result.row.begin(), result.row.end());
 }
 
-void Source::FlushClientOutput() {
-  if (!client_output_.empty()) context_.environment.SendToClient(connection_, client_output_);
+void Source::FlushClientOutput(ByteView row) {
+  if (!client_output_.empty()) context_.environment.SendToClient(connection_, client_output_, row);
   client_output_.clear();
 }
 

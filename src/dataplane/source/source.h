@@ -133,7 +133,7 @@ class Source {
   // True if the route has an unresponsive link, or a worker that it needs is unresponsive.
   [[nodiscard]] bool IsBlocked(const TokenRoute& route) const;
   [[nodiscard]] bool ReachesSuspect(const TokenRoute& route) const;
-  void FlushClientOutput();
+  void FlushClientOutput(ByteView row = {});
 
   ShardContext& context_;
   const SourceId id_;

@@ -165,13 +165,14 @@ void SimulatedProcess::CloseAllClients() {
   while (!clients_.empty()) CloseClient(clients_.begin()->first);
 }
 
-void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes) {
+void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes, ByteView row) {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return;
   const std::shared_ptr<SimulatedSocket>& socket = found->second.socket;
-  cluster_.TraceMessages(*socket, bytes, /*is_from_node=*/true);
+  Bytes output = ConcatenateBytes({{bytes, row}});
+  cluster_.TraceMessages(*socket, output, /*is_from_node=*/true);
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client),
-                        [socket, messages = Bytes(bytes.begin(), bytes.end())] {
+                        [socket, messages = std::move(output)] {
                           if (!socket->is_closed_by_client) socket->on_bytes(messages);
                         });
 }

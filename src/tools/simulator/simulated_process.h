@@ -75,7 +75,7 @@ class SimulatedProcess final : public NodeEnvironment,
     Bytes unconsumed_bytes;
   };
 
-  void SendToClient(ConnectionId client, ByteView bytes) override;
+  void SendToClient(ConnectionId client, ByteView bytes, ByteView row) override;
   void CloseClient(ConnectionId client) override;
   void ResetLink(Port port) override;
   void SendStoreRequest(const StoreRequest& request) override;
