@@ -17,7 +17,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
 // All machines of a host may allocate at once, so each takes at most this fraction of the free
 // space before it looks again.
 constexpr std::int64_t kMaxConcurrentAllocationCount = 1024;
@@ -178,7 +177,7 @@ void FileDisk::StartDueMeasurement() {
   if (ReadClock() < measurement_time_ || (measurement_.valid() && !IsFutureReady(measurement_))) {
     return;
   }
-  measurement_time_ = ReadClock() + kMeasurementInterval;
+  measurement_time_ = ReadClock() + kDirectoryCheckInterval;
   measurement_ = StartTask([this] {
     // An old measurement counts etcd's growth twice, which matters only when space is short.
     if (budget_.IsEtcdShortOfSpace() ||

@@ -16,7 +16,6 @@ namespace {
 
 constexpr std::size_t kMaxBatchOperationCount = 16;
 constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(20);
-constexpr Duration kFileCheckInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
 }  // namespace
@@ -79,14 +78,14 @@ SyncId FileWriter::PollSyncs() {
 void FileWriter::RunThread() {
   std::vector<const FileOperation*> batch;
   std::unique_lock lock(mutex_);
-  for (Time check_time = ReadClock() + kFileCheckInterval;;) {
+  for (Time check_time = ReadClock() + kDirectoryCheckInterval;;) {
     has_work_.wait_for(lock, check_time - ReadClock(),
                        [&] { return is_stopping_ || !operations_.empty(); });
     if (is_stopping_ && operations_.empty()) return;
     SelectBatch(batch);
     std::vector<std::string> checked_names;
     if (ReadClock() >= check_time) {
-      check_time = ReadClock() + kFileCheckInterval;
+      check_time = ReadClock() + kDirectoryCheckInterval;
       checked_names = SelectCheckedFiles();
     }
     lock.unlock();

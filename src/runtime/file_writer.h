@@ -16,6 +16,9 @@
 
 namespace hulmesh {
 
+// Between two checks of the data directory's files, and of its file system's free space.
+inline constexpr Duration kDirectoryCheckInterval = std::chrono::seconds(1);
+
 // Returns the result of open(2). It waits while the process or the system has no free descriptor,
 // so the event loop must not call it.
 [[nodiscard]] int OpenWithRetries(const std::filesystem::path& path, int flags);

@@ -10,12 +10,9 @@ constexpr std::uint8_t kMaxWindowExponent = 4;
 // A fetch's window grows only from this round trip on. It stays short enough for concurrent fetches
 // to get a row before their clients try another node.
 constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
-constexpr Duration kMaxWindowDuration = std::chrono::seconds(1);
 // A link sends a message whole, so a larger one would delay control messages.
 constexpr std::size_t kChunkBytes = 8 << 10;
 constexpr std::size_t kMaxUnreadBytes = 1 << 20;
-// A client tries another node after 2 s without a row.
-constexpr Duration kFirstReadTimeout = std::chrono::seconds(1);
 constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
 
 }  // namespace
@@ -30,7 +27,7 @@ void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
   min_window_duration = std::min(min_window_duration, window_duration);
   const bool is_latency_bound =
       min_window_duration >= kLongRoundTripTime &&
-      window_duration <= std::min(min_window_duration * 3 / 2, kMaxWindowDuration);
+      window_duration <= std::min(min_window_duration * 3 / 2, kTransferTimeout);
   window_exponent =
       std::clamp<int>(window_exponent + (is_latency_bound ? 1 : -1), 0, kMaxWindowExponent);
 }
@@ -77,7 +74,7 @@ void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequ
   if (!number) return report_missing_copy(address);
   // The last timeout is unlimited, since the requester would repeat that attempt without a delay.
   const Duration timeout = request.timeout_count < kMaxTimeoutCount
-                               ? ScaleTimeout(kFirstReadTimeout, request.timeout_count)
+                               ? ScaleTimeout(kTransferTimeout, request.timeout_count)
                                : kNever;
   if (now_ >= GetReadDeadline(timeout)) return SendSlowReply(address);
   reads_.push_back({address, timeout});

@@ -6,7 +6,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kProbeInterval = std::chrono::seconds(5);
 constexpr Duration kMaxQuarantineTime = std::chrono::minutes(2);
 // A healthy disk must sync this much within kSlowSyncTime.
 constexpr std::size_t kMaxProbeBytes = 4 << 20;
@@ -16,7 +15,7 @@ constexpr std::size_t kMaxProbeBytes = 4 << 20;
 void DiskHealth::MarkSlow(std::uint32_t row_count) {
   if (std::exchange(is_slow_, true)) return;
   const bool is_relapse = now_ < probe_time_ + kMaxQuarantineTime;
-  quarantine_time_ = std::clamp(is_relapse ? 4 * quarantine_time_ : Duration(), kProbeInterval,
+  quarantine_time_ = std::clamp(is_relapse ? 4 * quarantine_time_ : Duration(), kDiskProbeInterval,
                                 kMaxQuarantineTime);
   probe_time_ = now_ + quarantine_time_;
   probe_row_count_ =
@@ -41,7 +40,7 @@ void DiskHealth::Poll(Time now) {
   if (now >= GetProbeTime()) StartProbe();
   if (!probe_ || !store_.GetLog().IsSynced(probe_->ticket)) return;
   is_slow_ = now - probe_->start_time >= kSlowSyncTime;
-  if (is_slow_) probe_time_ = now + kProbeInterval;
+  if (is_slow_) probe_time_ = now + kDiskProbeInterval;
   probe_.reset();
 }
 

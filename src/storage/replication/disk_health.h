@@ -8,6 +8,8 @@ namespace hulmesh {
 
 // No shorter sync makes a disk count as slow.
 inline constexpr Duration kSlowSyncTime = std::chrono::milliseconds(200);
+// A slow disk tests itself this often, so other machines avoid it for as long.
+inline constexpr Duration kDiskProbeInterval = std::chrono::seconds(5);
 
 // Whether this machine's disk is slow. Only a source can tell that it has become slow, by comparing
 // holders. The disk then takes no copies, and tests its recovery with one that no step waits for.

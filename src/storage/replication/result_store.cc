@@ -18,7 +18,6 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxInventoryCopyCount = 512;
-constexpr Duration kCountReportInterval = std::chrono::milliseconds(50);
 
 // Connects the roles of a result store, and holds back messages until they can be answered.
 class ReplicatedResultStore final : public ResultStore {
@@ -369,7 +368,7 @@ class ReplicatedResultStore final : public ResultStore {
     if (!report || report == last_report_) return;
     peers_.SendNotice(peers_.GetRoot(), *report);
     last_report_ = report;
-    next_report_time_ = now + kCountReportInterval;
+    next_report_time_ = now + kNoticeInterval;
   }
 
   [[nodiscard]] static bool IsBackupMessage(ByteView message) {

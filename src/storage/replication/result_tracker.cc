@@ -9,9 +9,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
 constexpr Duration kUnclaimedInterval = std::chrono::milliseconds(250);
-constexpr Duration kRepairRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxRepairCount = 4;
 
 void SetMembership(std::set<ResultId>& ids, ResultId id, bool is_member) {
@@ -145,7 +143,7 @@ RangeSet ResultTracker::TakeUnsentReceipt(MachineId holder) {
 }
 
 void ResultTracker::Poll(Time now) {
-  if (AdvanceTimer(receipt_time_, !unsent_receipts_.empty(), now, kReceiptDelay)) {
+  if (AdvanceTimer(receipt_time_, !unsent_receipts_.empty(), now, kNoticeInterval)) {
     for (const auto& [key, steps] : std::exchange(unsent_receipts_, {})) {
       peers_.SendNotice(key.first, ReceiptNotice{{key.second, steps}});
     }
@@ -310,7 +308,7 @@ void ResultTracker::RepairResults(Time now) {
     (RequestRepair(id) ? repairs_in_flight_ : postponed_repairs_).insert(id);
   }
   if (retry_time_ == kNever && !postponed_repairs_.empty())
-    retry_time_ = now + kRepairRetryInterval;
+    retry_time_ = now + kTransferTimeout;
 }
 
 bool ResultTracker::RequestRepair(ResultId id) {

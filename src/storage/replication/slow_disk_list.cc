@@ -2,19 +2,16 @@
 
 #include <algorithm>
 
+#include "storage/replication/disk_health.h"
+
 namespace hulmesh {
-namespace {
-
-constexpr Duration kAvoidanceTime = std::chrono::seconds(5);
-
-}  // namespace
 
 void SlowDiskList::ListDisk(MachineId machine) {
-  entries_[machine].listing_end_time = now_ + kAvoidanceTime;
+  entries_[machine].listing_end_time = now_ + kDiskProbeInterval;
 }
 
 void SlowDiskList::AvoidDisk(MachineId machine) {
-  entries_[machine] = {now_ + kAvoidanceTime, now_ + kAvoidanceTime};
+  entries_[machine] = {now_ + kDiskProbeInterval, now_ + kDiskProbeInterval};
 }
 
 Time SlowDiskList::GetNextDeadline() const {

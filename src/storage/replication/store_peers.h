@@ -10,6 +10,12 @@
 
 namespace hulmesh {
 
+// Receipts and counts that change within this time share a message.
+inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(100);
+// The first timeout of a window's read, and the wait before a repair or a removal is repeated. A
+// client tries another node after twice as long without a row.
+inline constexpr Duration kTransferTimeout = std::chrono::seconds(1);
+
 // Where the reply to a request goes.
 struct ReplyAddress {
   MachineId machine = 0;

@@ -7,7 +7,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kFirstRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxRemovalCount = 4;
 
 }  // namespace
@@ -34,7 +33,7 @@ void SurplusRemover::Poll(Time now) {
   if (postponed_results_.empty()) {
     if (removals_.empty()) timeout_count_ = 0;
   } else if (retry_time_ == kNever) {
-    retry_time_ = now + ScaleTimeout(kFirstRetryInterval, timeout_count_);
+    retry_time_ = now + ScaleTimeout(kTransferTimeout, timeout_count_);
   }
 }
 
