@@ -111,9 +111,8 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           "builtin (a synthetic expert in each node) or client",
           ParseInto(&Config::expert_mode, ParseExpertMode));
   AddFlag(command, "--data-threads", defaults.data_thread_count,
-          "Threads of a node for large batches; by default up to 4, if one host has the CPUs and "
-          "the links "
-          "carry at least 1Gbit",
+          "Threads of a node for large batches; by default up to 4, if the hosts have the CPUs and "
+          "the links carry at least 1Gbit",
           AssignTo(&Config::data_thread_count))
       ->default_str("");
   AddFlag(command, "--allow-faults", defaults.allow_faults, "Permit fault injection",
@@ -214,17 +213,21 @@ void ClusterFlags::FitPlacementToDomains(ClusterConfig& config) const {
   RequireRedundantPlacement(config);
 }
 
-// Measurements: journal/data-threads.md. Hosts may differ in their CPUs, but must agree on this.
+// Measurements: journal/data-threads.md and journal/backups-on-data-threads.md.
 void ClusterFlags::FitDataThreadsToCpus(ClusterConfig& config) const {
   constexpr double kMinLinkBytesPerSecond = 1e9 / 8;  // One thread fills six slower links.
   constexpr int kMaxDefaultCount = 4;
+  // Hosts may differ in their CPUs, but each must compute the same default.
+  constexpr int kAssumedHostCpuCount = 8;
   const double rate = config.link_bytes_per_second;
-  if (WasGiven("--data-threads") || !config.host_indexes.empty() ||
-      (rate > 0 && rate < kMinLinkBytesPerSecond)) {
-    return;
+  if (WasGiven("--data-threads") || (rate > 0 && rate < kMinLinkBytesPerSecond)) return;
+  int count = GetAvailableCpuCount() / config.GetMachineCount();
+  if (!config.host_indexes.empty()) {
+    std::vector<int> machine_counts(std::ranges::max(config.host_indexes) + 1);
+    for (const std::uint16_t host : config.host_indexes) ++machine_counts[host];
+    count = kAssumedHostCpuCount / std::ranges::max(machine_counts);
   }
-  config.data_thread_count =
-      std::clamp(GetAvailableCpuCount() / config.GetMachineCount(), 1, kMaxDefaultCount);
+  config.data_thread_count = std::clamp(count, 1, kMaxDefaultCount);
 }
 
 void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
@@ -32,8 +33,8 @@ def cluster():
         yield cluster
 
 
-def find_data_threads(cluster, machine):
-    pid = int((cluster.state_dir / f"machines/{machine}/pid").read_text().split()[0])
+def find_data_threads(state_directory, machine):
+    pid = int((state_directory / f"machines/{machine}/pid").read_text().split()[0])
     tasks = Path(f"/proc/{pid}/task").iterdir()
     return [int(task.name) for task in tasks if (task / "comm").read_text().startswith("data-")]
 
@@ -54,7 +55,7 @@ def stop_thread(thread_id):
 @pytest.mark.parametrize("token_count", [0, 64, 65, 200])
 def test_results_equal_the_reference_on_the_nodes_thread_and_on_data_threads(cluster, token_count):
     """At this hidden size, a batch of up to 64 tokens stays on the node's thread."""
-    assert len(find_data_threads(cluster, 0)) == 3
+    assert len(find_data_threads(cluster.state_dir, 0)) == 3
     with cluster.connect() as client:
         batches = make_batches(client, token_count) | {3: make_batch(client.settings, 1)}
         assert_results_equal(client.exchange(batches), batches)
@@ -112,7 +113,7 @@ def test_link_rate_and_counters_cover_all_connections(run_hulmesh, tmp_path):
 
 
 def test_stalled_data_thread_stalls_its_node_until_it_resumes(cluster):
-    thread_id = find_data_threads(cluster, 2)[1]
+    thread_id = find_data_threads(cluster.state_dir, 2)[1]
     pid = int((cluster.state_dir / "machines/2/pid").read_text().split()[0])
 
     def is_event_loop_blocked():
@@ -143,9 +144,29 @@ def test_default_follows_the_cpus_and_the_link_rate(cpu_count, link_rate, thread
     os.sched_setaffinity(0, cpus[:cpu_count])
     try:
         with start_small_cluster("2x1x1", link_rate=link_rate) as cluster:
-            assert len(find_data_threads(cluster, 0)) == thread_count
+            assert len(find_data_threads(cluster.state_dir, 0)) == thread_count
     finally:
         os.sched_setaffinity(0, cpus)
+
+
+def test_starved_data_thread_between_hosts_is_no_bad_link(create_hosts):
+    """Fast links between hosts get data threads by default. Each stall fills TCP's buffers."""
+    hosts = create_hosts("--link-rate=1Gbit", "--hidden=7168")
+    hosts.start_all()
+    thread_ids = find_data_threads(hosts.directory / "b", 1)
+    assert len(thread_ids) == 4
+    epoch = hosts.get_status()["epoch"]
+    with hulmesh.connect(hosts.directory / "a", [0]) as client, ThreadPoolExecutor() as executor:
+        batches = make_batches(client, 2000)
+        for thread_id in thread_ids:
+            with stop_thread(thread_id):
+                future = executor.submit(client.exchange, batches)
+                time.sleep(0.4)
+            result = future.result()
+            status = hosts.get_status()
+            assert status["epoch"] == epoch
+            assert [problem for problem in status["problems"] if "link" in problem["kind"]] == []
+        assert_results_equal(result, batches)
 
 
 @pytest.mark.parametrize("thread_count", [0, 33])
