@@ -29,6 +29,11 @@ std::vector<ChunkPool*>& GetThreadPools() {
   return pools;
 }
 
+bool& PrefersHugePages() {
+  thread_local bool prefers_huge_pages = false;
+  return prefers_huge_pages;
+}
+
 struct SharedPools {
   std::mutex mutex;
   std::vector<SharedChunkPool*> pools;
@@ -56,7 +61,8 @@ class ChunkPool::Region {
     munmap(bytes + kRegionBytes, kRegionBytes - offset);
     mapping_.reset(bytes);
     const bool is_contiguous = pool.page_size_ == PageSize::kContiguous;
-    is_huge_ = is_contiguous || (pool.page_size_ == PageSize::kHuge && first_index == 0);
+    is_huge_ = is_contiguous || PrefersHugePages() ||
+               (pool.page_size_ == PageSize::kHuge && first_index == 0);
     if (is_huge_) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     is_permanent_ = is_contiguous && first_index == 0;
     if (is_permanent_) KeepStartOfHugePage(bytes);
@@ -133,6 +139,8 @@ ChunkReference ChunkPool::AllocateChunk() {
   ASAN_UNPOISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
   return ChunkReference(&chunk);
 }
+
+void ChunkPool::PreferHugePagesOnThisThread() { PrefersHugePages() = true; }
 
 void ChunkPool::ReleaseUnusedMemory() {
   for (ChunkPool* pool : GetThreadPools()) {

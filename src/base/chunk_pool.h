@@ -71,6 +71,9 @@ class ChunkPool {
   [[nodiscard]] std::size_t GetMappedBytes() const;
   [[nodiscard]] ChunkReference AllocateChunk();
 
+  // Makes all regions that this thread maps from now on huge pages. That suits a thread that moves
+  // megabytes in each step, since it saves 511 of 512 page faults.
+  static void PreferHugePagesOnThisThread();
   // Returns to the kernel what this thread's pools have not used since the previous call.
   static void ReleaseUnusedMemory();
 

@@ -17,6 +17,7 @@ constexpr std::size_t kMinSplicedBytes = 16 << 10;
 constexpr std::size_t kMinReleasedChunkCount = 12;
 // The default. The kernel gives 8 KiB to a user whose pipes exceed fs.pipe-user-pages-soft.
 constexpr int kMinPipeBytes = 64 << 10;
+constexpr int kLargePipeBytes = 512 << 10;
 
 // Carries references to pages into a socket. It is empty between calls.
 class Pipe {
@@ -30,6 +31,8 @@ class Pipe {
   }
 
   [[nodiscard]] bool IsOpen() const { return write_end_.IsOpen(); }
+  // It affects only speed, so a refusal is ignored.
+  void Enlarge() const { fcntl(write_end_.Get(), F_SETPIPE_SZ, kLargePipeBytes); }
 
   // Returns how many bytes the socket has accepted. Leaves errors to an ordinary write of the rest.
   std::size_t SpliceParts(std::span<const ByteView> parts, const FileDescriptor& socket) {
@@ -101,6 +104,8 @@ bool SpliceSender::SendParts(BufferedSocket& socket, std::span<const ByteView> p
     sent_chunks_.push_back({chunk, socket.GetWrittenBytes()});
   return true;
 }
+
+void SpliceSender::EnlargeThreadPipe() { GetPipe().Enlarge(); }
 
 void SpliceSender::AbandonChunks() {
   for (const SentChunk& sent : sent_chunks_) sent.chunk->has_abandoned_pages = 1;

@@ -12,6 +12,10 @@ namespace hulmesh {
 // must ignore SIGPIPE. Measurements: journal/zero-copy-links.md.
 class SpliceSender {
  public:
+  // Lets this thread splice a whole frame in one call. A user's pipes share a quota, which would
+  // last for only 128 such threads.
+  static void EnlargeThreadPipe();
+
   SpliceSender() = default;
   SpliceSender(SpliceSender&&) = default;
   SpliceSender& operator=(SpliceSender&&) = delete;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "io/splice_sender.h"
 #include "net/link/heartbeat_channel.h"
 #include "runtime/memory_trimmer.h"
 
@@ -66,6 +67,8 @@ void DataThread::RunTask(std::function<void(PlaneLinks&)> task) {
 
 void DataThread::Run(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), fmt::format("data-{}", shard_index_).c_str());
+  ChunkPool::PreferHugePagesOnThisThread();
+  SpliceSender::EnlargeThreadPipe();
   try {
     RunPlane(stop_token);
   } catch (const std::exception&) {

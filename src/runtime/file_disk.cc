@@ -224,7 +224,8 @@ void FileDisk::Write(ByteView head, ByteView tail) {
 }
 
 void FileDisk::WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) {
-  writer_.SubmitOperation({staged_.name, staged_.offset, std::move(bytes), size});
+  writer_.SubmitOperation({staged_.name, staged_.offset, std::move(bytes), size},
+                          /*may_wait=*/true);
 }
 
 void FileDisk::StartWriteBack() {

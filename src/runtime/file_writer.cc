@@ -15,6 +15,8 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxBatchOperationCount = 16;
+// A wake-up and a request each cost tens of microseconds, whatever their size.
+constexpr std::size_t kMinWakeOperationCount = 4;
 constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
@@ -56,11 +58,12 @@ void FileWriter::WatchFile(const std::string& name) {
   watched_names_.insert(name);
 }
 
-void FileWriter::SubmitOperation(FileOperation operation) {
+void FileWriter::SubmitOperation(FileOperation operation, bool may_wait) {
   if (has_failed_) return;
   {
     const std::lock_guard lock(mutex_);
     operations_.push_back(std::move(operation));
+    if (may_wait && operations_.size() < kMinWakeOperationCount) return;
   }
   has_work_.notify_one();
 }

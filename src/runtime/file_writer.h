@@ -52,7 +52,8 @@ class FileWriter {
 
   // Requires that no operation has been submitted.
   void WatchFile(const std::string& name);
-  void SubmitOperation(FileOperation operation);
+  // With `may_wait`, an idle thread may start it only together with later operations.
+  void SubmitOperation(FileOperation operation, bool may_wait = false);
   // Visits those that may not have reached their file, oldest first.
   void VisitPendingOperations(const std::function<void(const FileOperation&)>& visit);
   // Makes the directory durable before the next file is written. Thread-safe.

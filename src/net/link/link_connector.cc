@@ -25,7 +25,7 @@ constexpr std::size_t kMaxAttemptCount = 32;
 // Holds what a link sends in the longest batching delay.
 constexpr int kLocalSendBufferBytes = 256 << 10;
 // Holds a whole round, because the part of a frame that does not fit is copied twice.
-constexpr int kUnlimitedSendBufferBytes = 1 << 20;
+constexpr int kFastSendBufferBytes = 1 << 20;
 
 std::uint64_t ComputeConfigDigest(ClusterConfig config) {
   // Each host tunes these with its own math library, and sources need not agree on them.
@@ -44,8 +44,9 @@ void PrepareLocalLink(const FileDescriptor& socket, const ClusterConfig& config)
   const uid_t peer_user = GetPeerCredentials(socket).uid;
   Require<IoError>(peer_user == geteuid(), "the peer runs as uid={}, and this node as uid={}",
                    peer_user, geteuid());
-  SetSendBufferSize(
-      socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
+  SetSendBufferSize(socket, config.link_bytes_per_second == 0 || config.GetPlaneCount() > 0
+                                ? kFastSendBufferBytes
+                                : kLocalSendBufferBytes);
 }
 
 std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses, AddressCheck check) {

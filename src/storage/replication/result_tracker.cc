@@ -307,8 +307,7 @@ void ResultTracker::RepairResults(Time now) {
     const ResultId id = repair_queue_.extract(std::prev(repair_queue_.end())).value();
     (RequestRepair(id) ? repairs_in_flight_ : postponed_repairs_).insert(id);
   }
-  if (retry_time_ == kNever && !postponed_repairs_.empty())
-    retry_time_ = now + kTransferTimeout;
+  if (retry_time_ == kNever && !postponed_repairs_.empty()) retry_time_ = now + kTransferTimeout;
 }
 
 bool ResultTracker::RequestRepair(ResultId id) {
