@@ -41,6 +41,18 @@ def test_old_member_serves_until_its_successor_has_joined(create_hosts, tmp_path
     wait_until(is_source_clean)
 
 
+def test_new_root_reads_from_the_old_member_of_an_unfinished_move(create_hosts):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.run("d", "move-etcd", "--member=0", "--prepare-only")
+    for name in "abc":
+        wait_until(lambda name=name: hosts.read_deployment(name)["etcd_host_indexes"] == [3, 1, 2])
+    hosts.run("b", "fault", "kill", "--etcd-member=1")
+    hosts.run("a", "fault", "restart", "--machine=0")
+    wait_until(lambda: hosts.get_status().get("member_count") == 4)
+    hosts.run_step()
+
+
 def test_host_whose_member_has_moved_returns_at_a_restart_of_all_hosts(create_hosts):
     hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
     hosts.start_all()

@@ -99,6 +99,7 @@ void EtcdClient::SetDeployment(Deployment deployment) {
   for (int index = 0; index < kEtcdMemberCount; ++index) {
     if (deployment.GetEtcdClientAddress(index) != deployment_.GetEtcdClientAddress(index)) {
       CloseConnection(index, "the member has moved");
+      listed_addresses_[index].reset();
     }
   }
   deployment_ = std::move(deployment);
@@ -212,8 +213,20 @@ std::unique_ptr<ByteStream> EtcdClient::Connect(int index) const {
     FileDescriptor socket = ConnectToUnixSocket(state_directory_.GetEtcdSocketPath(index));
     if (socket.IsOpen()) return std::make_unique<PlainStream>(std::move(socket));
   }
-  return std::make_unique<TlsStream>(deployment_.GetEtcdClientAddress(index),
-                                     state_directory_.GetCredentialsDirectory());
+  TcpAddress address = deployment_.GetEtcdClientAddress(index);
+  if (uses_listed_address_[index]) address = listed_addresses_[index].value_or(address);
+  return std::make_unique<TlsStream>(address, state_directory_.GetCredentialsDirectory());
+}
+
+void EtcdClient::RecordListedAddresses(const std::vector<std::string>& client_urls) {
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    listed_addresses_[index].reset();
+    for (const std::string& ip : deployment_.host_ips) {
+      const TcpAddress address{ip, deployment_.GetEtcdClientAddress(index).port};
+      if (std::ranges::count(client_urls, "https://" + address.ToString()) > 0)
+        listed_addresses_[index] = address;
+    }
+  }
 }
 
 void EtcdClient::Receive(int index) {
@@ -257,7 +270,9 @@ void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
   Read* read = transaction.read_id == 0 ? nullptr : &reads_.at(transaction.read_id);
   has_read_input_ |= read != nullptr;
   if (read != nullptr && !transaction.revision) {
-    return read->quorum.HandleMemberCount(index, DecodeEtcdMemberCount(message));
+    const std::vector<std::string> client_urls = DecodeEtcdClientUrls(message);
+    RecordListedAddresses(client_urls);
+    return read->quorum.HandleMemberCount(index, static_cast<int>(client_urls.size()));
   }
   EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
   raft_term_ = std::max(raft_term_, result.raft_term);
@@ -412,6 +427,7 @@ void EtcdClient::CloseConnection(int index, std::string_view reason) {
   Member member = std::exchange(members_[index], {});
   leader_monitor_.RecordConnectionFailure(index, member.has_status_call, ReadClock());
   const bool may_have_sent = member.connection && member.connection->IsEstablished();
+  uses_listed_address_[index] = !may_have_sent && !uses_listed_address_[index];
   if (index == preferred_member_ && unanswered_times_[index] != kNever) RotatePreferredMember();
   for (auto& [call_id, transaction] : member.transactions) {
     if (transaction.read_id == 0 && !may_have_sent &&

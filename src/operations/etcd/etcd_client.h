@@ -91,6 +91,7 @@ class EtcdClient {
   // `transaction` is empty for a status call.
   void StartCall(int index, std::optional<Transaction> transaction);
   [[nodiscard]] std::unique_ptr<ByteStream> Connect(int index) const;
+  void RecordListedAddresses(const std::vector<std::string>& client_urls);
   void Receive(int index);
   void HandleResponses(int index);
   void HandleTransactionResult(int index, Transaction& transaction, std::string_view message);
@@ -125,6 +126,10 @@ class EtcdClient {
   // Per member: until then it is not preferred as the leader, because its data is corrupt.
   std::array<Time, kEtcdMemberCount> distrust_end_times_{};
   std::array<std::uint64_t, kEtcdMemberCount> member_ids_{};  // etcd's, from the latest results.
+  // Per member: its address in etcd's own list. During a move, that is the old member's, whereas
+  // the deployment has its successor's. A failed connection switches between the two.
+  std::array<std::optional<TcpAddress>, kEtcdMemberCount> listed_addresses_;
+  std::array<bool, kEtcdMemberCount> uses_listed_address_{};
   Bytes head_without_checksum_;  // As last read from the data of an earlier release.
   HostFence fence_;
   std::map<std::uint64_t, Read> reads_;

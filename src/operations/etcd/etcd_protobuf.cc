@@ -53,6 +53,7 @@ enum ResponseField : std::uint8_t {
   kHashCompactedRevision = 3,
   kListMembers = 2,
 };
+enum MemberField : std::uint8_t { kMemberClientUrls = 4 };
 enum HeaderField : std::uint8_t {
   kHeaderClusterId = 1,
   kHeaderMemberId = 2,
@@ -206,8 +207,11 @@ EtcdHash DecodeEtcdHash(std::string_view message) {
           .compacted_revision = ReadInteger(message, kHashCompactedRevision)};
 }
 
-int DecodeEtcdMemberCount(std::string_view message) {
-  return static_cast<int>(ReadStrings(message, kListMembers).size());
+std::vector<std::string> DecodeEtcdClientUrls(std::string_view message) {
+  std::vector<std::string> urls;
+  for (const std::string_view member : ReadStrings(message, kListMembers))
+    urls.emplace_back(ReadString(member, kMemberClientUrls));
+  return urls;
 }
 
 EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {

@@ -67,7 +67,8 @@ struct EtcdMemberStatus {
 [[nodiscard]] std::string EncodeRaftTimeoutNow(std::uint64_t sender_id,
                                                const EtcdMemberStatus& receiver);
 [[nodiscard]] EtcdHash DecodeEtcdHash(std::string_view message);
-[[nodiscard]] int DecodeEtcdMemberCount(std::string_view message);
+// Returns each member's client URL, which is empty until the member has joined.
+[[nodiscard]] std::vector<std::string> DecodeEtcdClientUrls(std::string_view message);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
 [[nodiscard]] EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message);
 
