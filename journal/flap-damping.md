@@ -40,6 +40,23 @@ Simulator, a round trip of 280 ms, commits in about 60 s:
 A wrong suspicion then costs one epoch, and evicts nothing. The old root's links count as slow, so it is a leaf of the new tree. Within a host, a link to the root is suspected after a heartbeat interval and two checks,
 320 ms, unless the root's heartbeat thread waits for a CPU. A root that stays silent now causes two epochs.
 
+Real processes, `scripts/measure 'tail/decode/pause_root_after*/2'`, three clusters at a time on a host with a load of over 100. The longest step of the job beside the root, in ms:
+
+| Variant | Runs |
+|---|---|
+| Before | 670 to 710, on a quiet host |
+| The role moves | 90, 141, 246, 281, 286, 717, 719, 741 |
+| And a suspected link counts as unresponsive | 103, 163, 239, 289, 323, 329, 332, 339, 349, 350, 409, 869 |
+
+That job has replicas on the old root, so it also needs hedging. I did not trace the three slow runs, but guessed that the budget or the timeout of probes had withheld the report. In the run of 869 ms, a pass of each job was 1.9 s late.
+
+No false suspicion had an effect in these runs, one each:
+
+| Case | New epochs |
+|---|---|
+| 64 nodes and 64 busy loops on two cores, 12 steps | 0 |
+| 12 nodes on three hosts at a round trip of 300 ms, with steps and 64 busy loops on two cores for 15 s (`experiments/long_round_trip.py`) | 0 |
+
 ## What was not merged
 
 Silence and suspicion now share one timer, and the emulated and the TCP stall one threshold. `RateEstimator`, `ProgressChecker` and `StallMonitor` remain apart, and outside the simulator:
@@ -50,4 +67,5 @@ they read different counters of the kernel. One rule for the first two, a mean r
 At 300 ms, `status` took 5 to 13 s, most after a pause of etcd's leader had ended. It asked each follower in turn for a quorum read on a new TLS connection, although the leader's own read had already failed to be fast,
 which makes that test say nothing. It now stops there.
 
-The first epoch took 19 and 40 s. A candidate needs more than 3 s to connect to three members and read, so candidates resigned in turn until one on the leader's host succeeded. After the first resignation, the others now wait 9 s.
+While the leader is paused, etcd's own election took up to about 7 s, during which `status` rightly says that etcd has no quorum. The root resigns after 3 s, and a candidate needs longer than that to connect to three members and read.
+After the first resignation, the others therefore wait 9 s. The successor took 5.4 s, and the slowest step 10 s. `status` took 1 to 7 s on two cores. `up` still takes 30 to 70 s at that round trip; I did not trace that.

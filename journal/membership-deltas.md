@@ -23,6 +23,7 @@ Simulator, bytes a machine of the step with the fault, less those of a healthy s
 |---|---|---|---|
 | Kill | 512 | 33.0 | 8.0 |
 | Kill | 1,728 | | 7.7 |
+| Kill | 4,096 | 212, in 0.4.0 with 2,048 experts | 8.3 |
 | Cut link | 512 | 35.2 | 9.7 |
 
 Of the kill on 512, the neighbors' link states are 4.3 kB, storage messages 1.6 kB and the epoch 0.7 kB.
@@ -56,3 +57,11 @@ On 4x4x4 at 50 Mbit/s and 1%, over eight positions of the link, the fault's step
 
 **A wrong guess.** With the link at 1%, later steps on 4x4x4 took 165 ms instead of 115. I blamed backups on the epoch's paths, and gave them the view's. That helped only at 0.1% (167 to 140 ms):
 seven of the eight positions have the 165 ms with rate epochs too.
+
+## Starting a large cluster
+
+Real processes on a host with a load of 100 to 200. With deltas, `up` of 12x12x12 took 7.5 s and 113 s of CPU time, and the median node had 4.4 MB. In its profile, a fifth was the search for the component,
+and another fifth the kernel's allocation of pages. So states are now sent in messages of 8 KiB and decoded one by one, and a machine without an epoch searches at most once a second while links are missing.
+
+16x16x16 then did not serve within 150 s, in which it got 1,100 s of CPU time. A quarter was still the search, which read the 208 bytes of each state, and many machines were candidates of components that the overload had split.
+The search now reads one byte a machine. That has not been measured on 4,096 processes.

@@ -49,9 +49,10 @@ Eighteen links share 5 Mbit/s ([NW51](bugs/NW51-congested-uplink-holds-links-dow
 | Reno during a slow backlog | 0, 2, 2 | 23 to 32 |
 | The same, until the next probe | 0, 0, 0, 2 | 24 to 31 |
 | The same, and no hold-down while over a third of the host's other links are slow | 0, 0, 0, 0, 0, 2 |  |
+| The same, and a hold-down that is not yet in an epoch is withdrawn then (chosen) | 0 in twelve runs | |
 
 BBR stays for paths with random loss, and for the probes, which would otherwise never see such a path recover. Even with Reno, one connection stalls now and then, so the stall needs the evidence of the others.
-That evidence came too late at first, since a sample needed ten segments. It now ends after 1 s with any progress.
+That evidence came too late at first, since a sample needed ten segments. It now ends after 1 s with any progress, and can still come 2 s after the stall.
 
 ## The cap also shortened the kernel's retries
 

@@ -25,7 +25,7 @@ Step times in seconds, of one or two runs with five steps on a loaded host:
 | `50Mbit` | 12-26 | 30-57 | 17-33 |
 
 With a finite rate, some links were still held down: a run had 24 to 32 epochs. Those links use BBR, which does not yield to loss, so some connections starved the others.
-A congested connection now [uses Reno](../packet-loss.md#bbr-behind-a-congested-uplink), and a change of rate [needs no epoch](../membership-deltas.md).
+A congested connection now [uses Reno](../packet-loss.md#bbr-behind-a-congested-uplink) and is not held down while over a third of its host's other links are slow. A change of rate [needs no epoch](../membership-deltas.md).
 
 ## Failed attempts
 

@@ -70,7 +70,6 @@ def test_host_without_large_packets_is_evicted_until_it_is_repaired(run_in_names
     assert json.loads(process.stdout) == {"dead_machines": [[faulty_host_port.FAULTY_MACHINE]] * 10}
 
 
-@pytest.mark.xfail(reason="NW51: congested links count as stalled", strict=False)
 @pytest.mark.usefixtures("run_in_namespaces")
 def test_congested_uplink_causes_no_epoch(hulmesh_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", os.pathsep.join(sys.path))

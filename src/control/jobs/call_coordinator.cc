@@ -391,14 +391,6 @@ void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
   status.awaited = call->second.awaited;
 }
 
-bool CallCoordinator::HasSlowCall() const {
-  // A rank reports only its job's next call as slow.
-  return std::ranges::any_of(reports_, [](const auto& entry) {
-    const auto& calls = entry.second.calls;
-    return !calls.empty() && calls.begin()->second.next_slow_inquiry_time != Time{};
-  });
-}
-
 void CallCoordinator::ScheduleJob(JobId job, Time time) {
   Time& deadline = deadlines_.try_emplace(job, time).first->second;
   deadline = std::min(deadline, time);

@@ -31,7 +31,6 @@ class CallCoordinator {
   [[nodiscard]] Time GetNextDeadline() const;
   // Adds the age of the job's next call and what it waits for, if it is slow.
   void DescribeSlowCall(JobStatus& status) const;
-  [[nodiscard]] bool HasSlowCall() const;
 
  private:
   struct PendingInquiry {

@@ -237,8 +237,6 @@ Time JobService::GetNextDeadline() const {
   return deadline;
 }
 
-bool JobService::HasSlowCall() const { return root_ && root_->GetCalls().HasSlowCall(); }
-
 void JobService::AddStatus(ClusterStatus& status) const {
   for (const Job& job : state_.registry.jobs.GetJobs()) {
     status.jobs.push_back({job.id, job.next_index, job.is_running, job.GetWorld(),

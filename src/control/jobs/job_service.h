@@ -48,8 +48,6 @@ class JobService {
   void SendMessages();
   [[nodiscard]] Time GetNextDeadline() const;
   void AddStatus(ClusterStatus& status) const;
-  // True on the root while a rank reports a call as slow.
-  [[nodiscard]] bool HasSlowCall() const;
   // True if the acknowledgement of an undecided call passes through this machine.
   [[nodiscard]] bool IsRelayingCall() const {
     return aggregator_.HasPendingCall() || broadcasts_.HasSyncRequest();

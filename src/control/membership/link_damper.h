@@ -23,6 +23,7 @@ class LinkDamper {
   void HandleEpochBegin(const EpochRecord& record, const LinkState& state);
   // The link's connection is open, but delivers next to nothing.
   void RecordStall(Port port, Time now);
+  void ClearHoldDown(Port port) { links_[port].cable_failures = {}; }
   // Takes the sessions of `state`, and sets its two flags.
   void UpdateState(LinkState& state, Time now);
 

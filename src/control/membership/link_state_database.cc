@@ -13,6 +13,7 @@ LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine
     : topology_(topology),
       machine_(machine),
       states_(topology.GetMachineCount()),
+      live_ports_(states_.size()),
       host_addresses_(states_.size()) {
   for (LinkState& state : states_) state.capacities.fill(1);
   states_[machine].machine = machine;
@@ -45,9 +46,11 @@ void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
       host.generation = std::max(host.generation, state.host.generation);
       if (std::exchange(state.host, host) == host) continue;
       ++state.version;
+      UpdateLiveLinks(machine);
       MarkUpdated(machine, std::nullopt);
     } else if (state.version != 0 && state.host.IsReplacedBy(host)) {
       state = {.capacities = state.capacities};
+      UpdateLiveLinks(machine);
       ++link_change_count_;
     }
   }
@@ -58,6 +61,7 @@ void LinkStateDatabase::FenceHost(const HostAddress& host) {
       std::ranges::count(fenced_hosts_, host) != 0)
     return;
   fenced_hosts_.push_back(host);
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) UpdateLiveLinks(machine);
   ++link_change_count_;
 }
 
@@ -83,6 +87,7 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
     // An earlier incarnation's state is still in circulation, and must be superseded.
     current.host.generation = state.host.generation;
     current.version = state.version + 1;
+    UpdateLiveLinks(machine_);
     MarkUpdated(machine_, std::nullopt);
   } else {
     ReplaceState(state, port);
@@ -90,10 +95,25 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   return true;
 }
 
+void LinkStateDatabase::UpdateLiveLinks(MachineId machine) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(machine, port);
+    if (IsLive(link) == (GetLiveSession(link) != 0)) continue;
+    for (const LinkId end : {link, topology_.GetReverseLink(link)})
+      live_ports_[GetSender(end)] ^= 1U << GetPort(end);
+  }
+  if ((states_[machine].suspected_ports | states_[machine].probation_ports) != 0) {
+    unreliable_machines_.Insert(machine);
+  } else {
+    unreliable_machines_.Erase(machine);
+  }
+}
+
 void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
   for (const HostAddress& host : state.fenced_hosts) FenceHost(host);
   const bool was_fenced = IsFenced(state.machine);
   LinkState previous = std::exchange(states_[state.machine], state);
+  UpdateLiveLinks(state.machine);
   for (Port port = 0; port < kPortCount; ++port) {
     const Endpoint neighbor = topology_.GetEndpoint(MakeLinkId(machine_, port));
     // A state of an earlier incarnation can replace a later one until that is superseded.
@@ -230,17 +250,18 @@ bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::
 template <typename Predicate>
 MachineSet LinkStateDatabase::SearchComponent(MachineId start, Predicate is_usable) const {
   std::vector<MachineId> machines{start};
-  MachineSet component(machines);
+  std::vector<bool> is_reached(states_.size());
+  is_reached[start] = true;
   for (std::size_t index = 0; index < machines.size(); ++index) {
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machines[index], port);
       const MachineId neighbor = topology_.GetEndpoint(link).machine;
-      if (component.Contains(neighbor) || GetLiveSession(link) == 0 || !is_usable(link)) continue;
-      component.Insert(neighbor);
+      if (!IsLive(link) || is_reached[neighbor] || !is_usable(link)) continue;
+      is_reached[neighbor] = true;
       machines.push_back(neighbor);
     }
   }
-  return component;
+  return MachineSet(machines);
 }
 
 MachineSet LinkStateDatabase::FindComponent() const {
@@ -270,7 +291,7 @@ std::vector<int> LinkStateDatabase::CountReliablyConnected(const MachineSet& mac
            !(is_at_root && root != machine_ &&
              HasFlagAtEitherEnd(link, &LinkState::suspected_ports));
   };
-  std::vector<int> counts(states_.size());
+  std::vector<int> counts(states_.size(), HasUnreliableLink() ? 0 : machines.GetCount());
   for (const MachineId machine : machines.ToVector()) {
     if (counts[machine] != 0) continue;
     const std::vector<MachineId> component = SearchComponent(machine, is_reliable).ToVector();
@@ -294,7 +315,7 @@ std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet&
     record.incarnation = states_[machine].incarnation;
     for (unsigned port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
-      if (GetLiveSession(link) == 0 || !reaches_member(link) ||
+      if (!IsLive(link) || !reaches_member(link) ||
           (IsHeldDown(link) && stable_component.Contains(topology_.GetEndpoint(link).machine))) {
         continue;
       }

@@ -54,6 +54,11 @@ class LinkStateDatabase {
   [[nodiscard]] std::vector<LinkLoss> ListLosses() const;
   // Returns the session of `link` if both ends report it and neither is fenced, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
+  [[nodiscard]] bool IsLive(LinkId link) const {
+    return ((live_ports_[GetSender(link)] >> GetPort(link)) & 1U) != 0;
+  }
+  // True if any link is suspected or on probation.
+  [[nodiscard]] bool HasUnreliableLink() const { return !unreliable_machines_.IsEmpty(); }
   // Returns whether the sender of `link` no longer hears the other end.
   [[nodiscard]] bool IsSuspected(LinkId link) const {
     return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
@@ -69,8 +74,8 @@ class LinkStateDatabase {
   // Returns the component without the machines that would join `record` through a link on
   // probation, and without those behind them.
   [[nodiscard]] MachineSet FindAdmissibleComponent(const EpochRecord& record) const;
-  // Returns for each of `machines` the size of its component without the links on probation and,
-  // except on the `root` itself, without the suspected links of `root`.
+  // Returns for each of the connected `machines` the size of its component without the links on
+  // probation and, except on the `root` itself, without the suspected links of `root`.
   [[nodiscard]] std::vector<int> CountReliablyConnected(const MachineSet& machines,
                                                         MachineId root) const;
   // Returns what an epoch with the members `component` would record. It has a held-down link only
@@ -86,12 +91,16 @@ class LinkStateDatabase {
   [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
   [[nodiscard]] bool IsFenced(MachineId machine) const;
   [[nodiscard]] float GetCapacity(LinkId link) const;
+  void UpdateLiveLinks(MachineId machine);
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
   void MarkUpdated(MachineId machine, std::optional<Port> source_port);
 
   const Topology& topology_;
   const MachineId machine_;
   std::vector<LinkState> states_;
+  // Both follow from the states, which are too large for a search to visit them all.
+  std::vector<std::uint8_t> live_ports_;
+  MachineSet unreliable_machines_;
   std::vector<HostAddress> host_addresses_;  // Per machine.
   std::vector<HostAddress> fenced_hosts_;    // From all states, without this machine's host.
   std::array<MachineSet, kPortCount> updated_machines_;

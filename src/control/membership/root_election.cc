@@ -4,6 +4,13 @@ namespace hulmesh {
 
 MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& link_states,
                           const EpochRecord& record, const MachineSet& component) {
+  // The usual case needs no pass over all states.
+  if (record.epoch != 0 && component.Contains(record.root) &&
+      !record.drained.Contains(record.root) && !link_states.HasUnreliableLink()) {
+    const LinkState& root = link_states.GetState(record.root);
+    if (!root.has_resigned && root.incarnation == record.machines[record.root].incarnation)
+      return record.root;
+  }
   const std::vector<MachineId> machines = component.ToVector();
   std::vector<int> resigned_counts(
       config.host_indexes.empty() ? 1 : std::ranges::max(config.host_indexes) + 1);  // By host.

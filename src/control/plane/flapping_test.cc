@@ -107,10 +107,14 @@ TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
   constexpr LinkId kOtherUplink = MakeLinkId(1, 1);
   machines[1]->monitor = LinkMonitor(1e9);
   for (const LinkId link : {MakeLinkId(1, 0), kOtherUplink}) ConnectLink(link);
+  RunFor(1s);
+  machines[0]->facts.has_step_in_flight = true;
+  Machine& sender = *machines[GetSender(kLink)];
+  sender.monitor.RecordHeartbeat(sender.monitor.GetSession(GetPort(kLink)), now, 40ms);
+  sender.control.HandleLinkStalled(GetPort(kLink));
+  RunFor(1s);
   machines[1]->monitor.RecordCounters(GetPort(kOtherUplink), {100'000, 1ms});
-  RunFor(1s);
-  machines[GetSender(kLink)]->control.HandleLinkStalled(GetPort(kLink));
-  RunFor(1s);
+  RunFor(3s);
   EXPECT_TRUE(GetRecord().IsLive(kLink));
 }
 

@@ -23,7 +23,7 @@ constexpr Duration kMaxResignationTime = 40s;
 
 bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states) {
   for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    if (topology.HasLink(link) && link_states.GetLiveSession(link) == 0) return false;
+    if (topology.HasLink(link) && !link_states.IsLive(link)) return false;
   }
   return true;
 }

@@ -25,11 +25,6 @@ bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
 
 }  // namespace
 
-// Any connection behind a congested uplink stalls now and then, and no other link is better.
-void LinkStateFlooder::HandleLinkStalled(Port port) {
-  if (!IsUplinkCongested(state_, MakeLinkId(state_.machine, port))) damper_.RecordStall(port, now_);
-}
-
 void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
   state_.link_states.SetHostAddresses(std::move(addresses));
   ScheduleFlood();
@@ -85,10 +80,23 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetVerifiedSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);
-    if (monitor_.IsStalled(port)) damper_.RecordStall(port, now_);
+    if (monitor_.IsStalled(port)) HandleLinkStalled(port);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }
+  local.unresponsive_ports |= local.suspected_ports;  // Whatever the budget of reports.
   damper_.UpdateState(local, now_);
+  // Any connection behind a congested uplink stalls now and then, and no other link is better. The
+  // evidence may follow the stall, so it counts until an epoch has omitted the link.
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(state_.machine, port);
+    if (((local.held_down_ports >> port) & 1U) == 0 || !state_.is_member ||
+        !state_.record.IsLive(link) || !monitor_.IsBetweenHosts(port) ||
+        !IsUplinkCongested(state_, link)) {
+      continue;
+    }
+    damper_.ClearHoldDown(port);
+    local.held_down_ports ^= 1U << port;
+  }
   if (state_.link_states.SetLocalState(local)) ScheduleFlood();
   for (Port port = 0; port < kPortCount; ++port) monitor_.SetRole(port, SelectRole(local, port));
 }
@@ -97,7 +105,9 @@ LinkRole LinkStateFlooder::SelectRole(const LinkState& local, Port port) const {
   const bool is_damped = (((local.held_down_ports | local.probation_ports) >> port) & 1U) != 0;
   if (is_damped && state_.view.members.GetCount() <= 2) return LinkRole::kIrreplaceable;
   const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
-  return neighbor.machine == state_.record.root ? LinkRole::kToRoot : LinkRole::kNormal;
+  // A replaced root stays suspected until it is heard or evicted.
+  return neighbor.machine == state_.record.root || monitor_.IsSuspected(port) ? LinkRole::kToRoot
+                                                                              : LinkRole::kNormal;
 }
 
 void LinkStateFlooder::ScheduleFlood() {

@@ -30,7 +30,7 @@ class LinkStateFlooder {
   void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
-  void HandleLinkStalled(Port port);
+  void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
   void HandleEpochBegin(const EpochRecord& previous_record);
   void HandleViewChanged() { losses_.RecordDetours(); }
   void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }

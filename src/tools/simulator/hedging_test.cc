@@ -112,6 +112,15 @@ TEST_P(HedgingTest, StepsAvoidAPausedMachineBeforeAndAfterItsEviction) {
   EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
 }
 
+TEST_P(HedgingTest, PausedRootWithAReplicaIsReplacedBeforeItsEviction) {
+  RandomSetup setup = MakeSetup(GetParam());
+  setup.config.placement[0][0] = 1;
+  if (GetParam() == ExpertMode::kClient) setup.processes.push_back({{0}, std::nullopt, true});
+  StartRun(std::move(setup));
+  PauseTarget(1200ms, 0);
+  EXPECT_LT(GetLongestStep(), 400ms);
+}
+
 TEST_P(HedgingTest, RepeatedShortPausesCauseNoLongStepAndNoEpoch) {
   StartRun(MakeSetup(GetParam()));
   const std::size_t epoch_count = run_->checker.history.GetEpochs().size();
