@@ -188,7 +188,7 @@ RecordAttributes Transport::ClassifyRecord(ByteView record) {
 }
 
 void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records,
-                              StepStream* stream, std::optional<std::uint16_t> number) {
+                              StepStream* stream, std::optional<std::uint64_t> number) {
   const RecordType type = records[0].GetType();
   if (type == RecordType::kRouted && !IsOrdered(ReadHeader<RoutedHeader>(records[0].head).channel))
     return HandleRouted(records[0].head, stream);
@@ -224,7 +224,9 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
                          ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
   Require<CorruptData>(detour.arrival_port < kPortCount && !is_nested, "detour is malformed");
-  HandleRecords(detour.arrival_port, {{SplitRecord(inner)}}, stream, +detour.priority);
+  std::optional<std::uint64_t> number;
+  if (!content.empty()) number = ReadHeader<std::uint64_t>(content);
+  HandleRecords(detour.arrival_port, {{SplitRecord(inner)}}, stream, number);
 }
 
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,

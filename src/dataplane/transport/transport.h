@@ -108,9 +108,9 @@ class Transport {
  private:
   // The messages of one link and traffic class in this epoch, without backups.
   struct Sequence {
-    std::uint16_t sent_count = 0;
-    std::uint16_t received_count = 0;
-    std::map<std::uint16_t, Bytes> early_records;  // By number.
+    std::uint64_t sent_count = 0;
+    std::uint64_t received_count = 0;
+    std::map<std::uint64_t, Bytes> early_records;  // By number.
   };
   struct Link {
     [[nodiscard]] Sequence& GetSequence(TrafficClass traffic_class) {
@@ -140,10 +140,10 @@ class Transport {
   [[nodiscard]] const PathTree& GetPaths(bool is_ordered);
   void EnqueueInOrder(Port port, const RecordAttributes& attributes, RecordParts parts);
   // `number` is set for a record from a tunnel.
-  void DeliverInOrder(Port port, ByteView record, std::optional<std::uint16_t> number);
+  void DeliverInOrder(Port port, ByteView record, std::optional<std::uint64_t> number);
   // Takes one message or consecutive step records. `stream` is their step, or nullptr.
   void HandleRecords(Port port, std::span<const ReceivedRecord> records, StepStream* stream,
-                     std::optional<std::uint16_t> number = std::nullopt);
+                     std::optional<std::uint64_t> number = std::nullopt);
   // Hands the records of one frame to their consumers.
   void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
   void HandleRouted(ByteView record, StepStream* stream);
@@ -158,7 +158,6 @@ class Transport {
   // Returns the detour through `port` whose record should be sent before the port's own.
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
   // Returns the bytes that turn a record for `port` into a routed one, which takes `path`.
-  // `priority` is that of a step record, or the number of a message.
   [[nodiscard]] Bytes MakeDetourPrefix(Port port, std::span<const Port> path,
                                        std::uint16_t priority, std::size_t record_size) const;
   void CountSentBytes(Port port, const RecordAttributes& first_record, RecordRun run);

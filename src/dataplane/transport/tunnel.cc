@@ -1,5 +1,5 @@
 // The methods of Transport that keep messages in order when they bypass a slow link. Its ends count
-// its messages in each epoch, and those that take another path carry their number. A failure of
+// its messages in each epoch, and those that take another path end with their number. A failure of
 // that path starts an epoch, like that of the link. See journal/membership-deltas.md.
 #include "dataplane/transport/transport.h"
 
@@ -36,14 +36,15 @@ void Transport::UpdateTunnels(const NetworkView& view) {
 void Transport::EnqueueInOrder(Port port, const RecordAttributes& attributes, RecordParts parts) {
   Link& link = links_[port];
   if (!link.is_in_epoch) return;
-  const std::uint16_t number = link.GetSequence(attributes.traffic_class).sent_count++;
+  const std::uint64_t number = link.GetSequence(attributes.traffic_class).sent_count++;
   if (link.tunnel_path.empty()) return Enqueue(port, attributes, parts);
   const Bytes record = ConcatenateBytes(parts);
   Enqueue(link.tunnel_path.front(), attributes,
-          {MakeDetourPrefix(port, link.tunnel_path, number, record.size()), record});
+          {MakeDetourPrefix(port, link.tunnel_path, /*priority=*/0, record.size() + sizeof(number)),
+           record, ViewAsBytes(number)});
 }
 
-void Transport::DeliverInOrder(Port port, ByteView record, std::optional<std::uint16_t> number) {
+void Transport::DeliverInOrder(Port port, ByteView record, std::optional<std::uint64_t> number) {
   Sequence& sequence = links_[port].GetSequence(ClassifyRecord(record).traffic_class);
   if (number.value_or(sequence.received_count) != sequence.received_count) {
     sequence.early_records.emplace(*number, Bytes(record.begin(), record.end()));

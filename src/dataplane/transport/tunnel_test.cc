@@ -49,6 +49,17 @@ TEST_P(TunnelTest, BypassesSlowLinkBehindItsEarlierMessages) {
   EXPECT_THAT(TakeNumbers(), ElementsAre(3));
 }
 
+TEST_P(TunnelTest, WaitsBehindALongBacklog) {
+  constexpr int kBacklogLength = 1 << 16;
+  for (int count = 0; count < kBacklogLength; ++count) SendNumber(1);
+  SetCapacity(0.1);
+  SendNumber(2);
+  network_.DeliverFrames(kLink);
+  EXPECT_THAT(TakeNumbers(), IsEmpty());
+  network_.DeliverFrames();
+  EXPECT_EQ(TakeNumbers().at(kBacklogLength), 2);
+}
+
 TEST_P(TunnelTest, ReturnsToRecoveredLinkBehindTheTunnelsMessages) {
   SetCapacity(0.1);
   SendNumber(1);
