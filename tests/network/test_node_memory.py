@@ -65,3 +65,14 @@ def test_terms_of_a_hot_expert_kill_no_node():
         result = run_step(topk_idx)
         for rank in client.ranks:
             np.testing.assert_array_equal(result[rank].output, x)
+
+
+def test_free_row_blocks_of_data_threads_count_as_available():
+    """The limit admits a step only without the 115 MB of blocks that the previous one has freed."""
+    flags = {"experts": 2, "top_k": 1, "hidden": 7168, "data_threads": 2, "compression": "off"}
+    with start_small_cluster("1x1x1", **flags) as cluster, cluster.connect() as client:
+        batches = {0: make_batch(client.settings, 8000)}
+        limit_memory(cluster, 320)
+        for _ in range(3):
+            result = client.exchange(batches)
+        assert_results_equal(result, batches)

@@ -1,5 +1,7 @@
 #include "dataplane/api/memory_admission.h"
 
+#include "base/chunk_pool.h"
+
 namespace hulmesh {
 namespace {
 
@@ -17,7 +19,13 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
     credit_bytes -= byte_count;
     return std::nullopt;
   }
-  const std::uint64_t available_bytes = get_available_bytes_();
+  std::uint64_t available_bytes = get_available_bytes_();
+  if (required_bytes > available_bytes) {
+    // The pools keep the row blocks of earlier steps. The second call releases all free ones.
+    SharedChunkPool::ReleaseUnusedMemory();
+    SharedChunkPool::ReleaseUnusedMemory();
+    available_bytes = get_available_bytes_();
+  }
   if (required_bytes > available_bytes) {
     credit_bytes = 0;
     return Failure{FailureCode::kNoCapacity,
