@@ -150,7 +150,7 @@ def test_default_follows_the_cpus_and_the_link_rate(cpu_count, link_rate, thread
 
 
 def test_starved_data_thread_between_hosts_is_no_bad_link(create_hosts):
-    """Fast links between hosts get data threads by default. Each stall fills TCP's buffers."""
+    """Fast links between hosts get data threads by default."""
     hosts = create_hosts("--link-rate=1Gbit", "--hidden=7168")
     hosts.start_all()
     thread_ids = find_data_threads(hosts.directory / "b", 1)
