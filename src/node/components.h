@@ -46,7 +46,7 @@ class ControlAdapter final : public ControlHost {
   NodeComponents& node_;
 };
 
-class StorageAdapter final : public StorageHost {
+class StorageAdapter final : public StorageEnvironment {
  public:
   explicit StorageAdapter(NodeComponents& node) : node_(node) {}
   void SendStorageMessage(MachineId destination, StoragePriority priority,

@@ -28,7 +28,7 @@ void ArchiveClient::Poll(Time now) {
   is_awaiting_response_ = true;
   retry_time_ = now + kRetryInterval;
   reads_.front().request.request_id = ++request_id_;
-  host_.SendStoreRequest(reads_.front().request);
+  environment_.SendStoreRequest(reads_.front().request);
 }
 
 Time ArchiveClient::GetNextDeadline() const {

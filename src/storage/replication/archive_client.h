@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "storage/replication/storage_host.h"
+#include "storage/replication/storage_environment.h"
 
 namespace hulmesh {
 
@@ -12,7 +12,7 @@ class ArchiveClient {
  public:
   using Handler = std::function<void(const std::vector<KeyValue>&)>;
 
-  explicit ArchiveClient(StorageHost& host) : host_(host) {}
+  explicit ArchiveClient(StorageEnvironment& environment) : environment_(environment) {}
 
   void ReadRanges(std::vector<KeyRange> ranges, Handler handler);
   void HandleResponse(const StoreResponse& response);
@@ -25,7 +25,7 @@ class ArchiveClient {
     Handler handler;
   };
 
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   std::deque<Read> reads_;
   std::uint64_t request_id_ = kFirstArchiveRequestId;
   bool is_awaiting_response_ = false;

@@ -85,7 +85,7 @@ BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incar
     : config_(dependencies.config),
       registry_(dependencies.registry),
       outcome_finder_(dependencies.outcome_finder),
-      host_(dependencies.host),
+      environment_(dependencies.environment),
       peers_(dependencies.peers),
       policy_(dependencies.policy),
       store_(dependencies.store),
@@ -258,8 +258,8 @@ void BackupSource::AppendBlock(const CallId& call, ResultBlock block) {
   for (const Holder& holder : backup->holders) {
     if (holder.state != HolderState::kStreaming) continue;
     if (holder.machine != machine) {
-      host_.SendBackupBlock(block.shard_index, holder.machine,
-                            FindPath(block.paths, holder.machine), message);
+      environment_.SendBackupBlock(block.shard_index, holder.machine,
+                                   FindPath(block.paths, holder.machine), message);
     }
     if (backup->HasAllRows()) SendToHolder(*backup, holder.machine, {}, true);
   }
@@ -345,7 +345,7 @@ std::optional<MachineId> BackupSource::SelectResponsiveHolder(
 std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {
   std::vector<MachineId> candidates = nearby_holders_;
   std::erase_if(candidates, [&](MachineId machine) { return !peers_.IsMember(machine); });
-  host_.SortBackupHolders(backup.description.layer, candidates);
+  environment_.SortBackupHolders(backup.description.layer, candidates);
   candidates.insert(candidates.begin(), peers_.GetMachine());
   if (config_.fsync && IsNextCall(backup.id.call) &&
       store_.GetRequiredBytes(backup.description.row_count) <= kMaxSmallCopyBytes) {

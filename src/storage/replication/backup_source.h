@@ -21,7 +21,7 @@ class BackupSource {
     const ClusterConfig& config;
     const Registry& registry;
     OutcomeFinder& outcome_finder;
-    StorageHost& host;
+    StorageEnvironment& environment;
     StorePeers& peers;
     const HolderPolicy& policy;
     const CopyStore& store;
@@ -146,7 +146,7 @@ class BackupSource {
   const ClusterConfig& config_;
   const Registry& registry_;
   OutcomeFinder& outcome_finder_;
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   StorePeers& peers_;
   const HolderPolicy& policy_;
   const CopyStore& store_;

@@ -10,7 +10,7 @@ ClientRequestService::ClientRequestService(const Dependencies& dependencies)
     : config_(dependencies.config),
       registry_(dependencies.registry),
       outcome_finder_(dependencies.outcome_finder),
-      host_(dependencies.host),
+      environment_(dependencies.environment),
       peers_(dependencies.peers),
       transfer_(dependencies.transfer),
       archive_(dependencies.archive),
@@ -40,7 +40,7 @@ template <typename Reply>
 void ClientRequestService::FinishTask(Task& task, Reply reply) {
   reply.request_id =
       std::visit([](const auto& request) { return request.request_id; }, task.request);
-  host_.SendToClient(task.connection, EncodeClientMessage(reply));
+  environment_.SendToClient(task.connection, EncodeClientMessage(reply));
   tasks_.erase(TaskId{task.id});
 }
 
@@ -171,8 +171,9 @@ void ClientRequestService::DownloadCopy(Task& task, MachineId holder,
     Require<CorruptData>(result.has_value(), "a downloaded row of step={} is corrupt",
                          task.result.step);
     const std::uint64_t request_id = std::get<FetchRequest>(task.request).request_id;
-    host_.SendToClient(task.connection, EncodeClientMessage(FetchRow{
-                                            request_id, seal.summary.token_count, result.value()}));
+    environment_.SendToClient(
+        task.connection,
+        EncodeClientMessage(FetchRow{request_id, seal.summary.token_count, result.value()}));
   };
   const auto end_download = [this, holder](Task& task, DownloadStatus status, const Seal* seal) {
     EndDownload(task, holder, status, seal);

@@ -19,7 +19,7 @@ class ClientRequestService {
     const ClusterConfig& config;
     const Registry& registry;
     OutcomeFinder& outcome_finder;
-    StorageHost& host;
+    StorageEnvironment& environment;
     StorePeers& peers;
     CopyTransfer& transfer;
     ArchiveClient& archive;
@@ -93,7 +93,7 @@ class ClientRequestService {
   const ClusterConfig& config_;
   const Registry& registry_;
   OutcomeFinder& outcome_finder_;
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   StorePeers& peers_;
   CopyTransfer& transfer_;
   ArchiveClient& archive_;

@@ -58,8 +58,8 @@ std::uint64_t CopyTransfer::StartDownload(DownloadRequest request) {
 
 void CopyTransfer::DiscardCorruptCopy(ResultId id) {
   if (catalog_.FindCopy(id)) {
-    host_.LogWarning(fmt::format("the copy of step {} and rank {} is corrupt, and is dropped",
-                                 id.step, id.rank));
+    environment_.LogWarning(fmt::format(
+        "the copy of step {} and rank {} is corrupt, and is dropped", id.step, id.rank));
     catalog_.DropCopy(id);
   }
   peers_.SendNotice(peers_.GetTracker(id.rank), CopyMissing{id});
@@ -165,7 +165,7 @@ void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   Download& download = downloads_.at(download_id);
   const DownloadRequest& request = download.request;
   download.has_window_ended = false;
-  if (request.connection && host_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
+  if (request.connection && environment_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
     download.pause_time = std::min(download.pause_time, now_);
     return;
   }

@@ -44,9 +44,13 @@ class CopyTransfer {
     std::optional<CopyKey> direct_key;
   };
 
-  CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
-               std::uint64_t incarnation)
-      : host_(host), peers_(peers), store_(store), catalog_(catalog), incarnation_(incarnation) {}
+  CopyTransfer(StorageEnvironment& environment, StorePeers& peers, CopyStore& store,
+               CopyCatalog& catalog, std::uint64_t incarnation)
+      : environment_(environment),
+        peers_(peers),
+        store_(store),
+        catalog_(catalog),
+        incarnation_(incarnation) {}
 
   void EndEpoch();
   void BeginEpoch();
@@ -98,7 +102,7 @@ class CopyTransfer {
                        const ReadRequest::Reply& reply);
   void EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal = nullptr);
 
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   StorePeers& peers_;
   CopyStore& store_;
   CopyCatalog& catalog_;

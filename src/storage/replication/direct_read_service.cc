@@ -14,10 +14,11 @@ void DirectReadService::HandleRequest(std::uint64_t request_id, ByteView message
   try {
     request = Decode<DirectRequest>(message);
   } catch (const CorruptData&) {
-    return host_.SendDirectResponse(request_id, {});
+    return environment_.SendDirectResponse(request_id, {});
   }
   const std::optional<SegmentHeader>& header = store_.GetLog().GetRecoveredHeader();
-  if (header && header->cluster != request.cluster) return host_.SendDirectResponse(request_id, {});
+  if (header && header->cluster != request.cluster)
+    return environment_.SendDirectResponse(request_id, {});
   std::visit([&](const auto& query) { this->AnswerQuery(request_id, query); }, request.query);
 }
 
@@ -46,12 +47,12 @@ void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectLocate
         {record ? std::optional(record->seal.summary.token_count) : std::nullopt,
          store_.GetReceivedSteps(id.rank).Contains(id.step)});
   }
-  host_.SendDirectResponse(request_id, Encode(reply));
+  environment_.SendDirectResponse(request_id, Encode(reply));
 }
 
 void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectReadQuery& query) {
   const std::optional<SealRecord> record = FindCopies({&query.key, 1}).front();
-  if (!record) return host_.SendDirectResponse(request_id, Encode(DirectReadQuery::Reply{}));
+  if (!record) return environment_.SendDirectResponse(request_id, Encode(DirectReadQuery::Reply{}));
   const CopyNumber number = record->copy;
   store_.StartRead(
       number, query.row_index, kWindowBytes,
@@ -62,7 +63,7 @@ void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectReadQu
         } else {
           corrupt_copies_.insert(number);
         }
-        host_.SendDirectResponse(request_id, Encode(reply));
+        environment_.SendDirectResponse(request_id, Encode(reply));
       });
 }
 
@@ -74,7 +75,7 @@ void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectListQu
     if (record.step && store_.GetReceivedSteps(record.seal.rank).Contains(*record.step)) continue;
     reply.records.push_back(record);
   }
-  host_.SendDirectResponse(request_id, Encode(reply));
+  environment_.SendDirectResponse(request_id, Encode(reply));
 }
 
 }  // namespace hulmesh

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "storage/replication/direct_messages.h"
-#include "storage/replication/storage_host.h"
+#include "storage/replication/storage_environment.h"
 #include "storage/store/copy_store.h"
 
 namespace hulmesh {
@@ -12,8 +12,8 @@ namespace hulmesh {
 // changes no file.
 class DirectReadService {
  public:
-  DirectReadService(StorageHost& host, CopyStore& store, std::uint64_t incarnation)
-      : host_(host), store_(store), incarnation_(incarnation) {}
+  DirectReadService(StorageEnvironment& environment, CopyStore& store, std::uint64_t incarnation)
+      : environment_(environment), store_(store), incarnation_(incarnation) {}
 
   // Leads to one SendDirectResponse, which is empty if `message` is malformed or if the data
   // directory belongs to another cluster.
@@ -27,7 +27,7 @@ class DirectReadService {
   void AnswerQuery(std::uint64_t request_id, const DirectReadQuery& query);
   void AnswerQuery(std::uint64_t request_id, const DirectListQuery& query);
 
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   CopyStore& store_;
   const std::uint64_t incarnation_;
   std::set<CopyNumber> corrupt_copies_;

@@ -24,22 +24,22 @@ class ReplicatedResultStore final : public ResultStore {
  public:
   ReplicatedResultStore(const ClusterConfig& config, MachineId machine, std::uint64_t incarnation,
                         Disk& disk, const Registry& registry, OutcomeFinder& outcome_finder,
-                        StorageHost& host)
+                        StorageEnvironment& environment)
       : config_(config),
         registry_(registry),
         disk_(disk),
-        host_(host),
+        environment_(environment),
         store_(disk, config.GetResultRowBytes(), incarnation),
-        peers_(machine, registry, host),
+        peers_(machine, registry, environment),
         outcome_finder_(outcome_finder, peers_),
         catalog_(registry, outcome_finder_, store_),
-        source_({config, registry, outcome_finder_, host, peers_, policy_, store_, holder_,
+        source_({config, registry, outcome_finder_, environment, peers_, policy_, store_, holder_,
                  tracker_, slow_disks_},
                 incarnation),
-        transfer_(host, peers_, store_, catalog_, incarnation),
-        direct_reads_(host, store_, incarnation),
-        requests_(
-            {config, registry, outcome_finder_, host, peers_, transfer_, archive_, locator_}) {
+        transfer_(environment, peers_, store_, catalog_, incarnation),
+        direct_reads_(environment, store_, incarnation),
+        requests_({config, registry, outcome_finder_, environment, peers_, transfer_, archive_,
+                   locator_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
                        "the data directory {} belongs to machine {}, not to machine {}. It is left "
@@ -270,8 +270,8 @@ class ReplicatedResultStore final : public ResultStore {
   void OpenLog() {
     log_.Open(cluster_, peers_.GetMachine());
     if (store_.GetCorruptCopyCount() > 0) {
-      host_.LogWarning(fmt::format("{} copies in {} are corrupt, and are dropped",
-                                   store_.GetCorruptCopyCount(), disk_.GetName()));
+      environment_.LogWarning(fmt::format("{} copies in {} are corrupt, and are dropped",
+                                          store_.GetCorruptCopyCount(), disk_.GetName()));
     }
     for (const SealRecord& record : store_.ListSealedCopies()) {
       if (record.step) {
@@ -390,7 +390,7 @@ class ReplicatedResultStore final : public ResultStore {
       try {
         HandleMessage(sender, bytes);
       } catch (const CorruptData& error) {
-        host_.LogWarning(
+        environment_.LogWarning(
             fmt::format("a message of machine {} is invalid: {}", sender, error.what()));
       }
     }
@@ -511,14 +511,14 @@ class ReplicatedResultStore final : public ResultStore {
   const ClusterConfig& config_;
   const Registry& registry_;
   Disk& disk_;
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   CopyStore store_;
   ResultLog& log_ = store_.GetLog();
   StorePeers peers_;
   RelayedOutcomeFinder outcome_finder_;
   HolderPolicy policy_{config_};
   CopyCatalog catalog_;
-  ArchiveClient archive_{host_};
+  ArchiveClient archive_{environment_};
   Format1Importer importer_{peers_, disk_, store_, catalog_, archive_};
   DiskHealth health_{store_, config_.GetResultRowBytes()};
   SlowDiskList slow_disks_;
@@ -553,9 +553,10 @@ class ReplicatedResultStore final : public ResultStore {
 std::unique_ptr<ResultStore> OpenResultStore(const ClusterConfig& config, MachineId machine,
                                              std::uint64_t incarnation, Disk& disk,
                                              const Registry& registry,
-                                             OutcomeFinder& outcome_finder, StorageHost& host) {
+                                             OutcomeFinder& outcome_finder,
+                                             StorageEnvironment& environment) {
   return std::make_unique<ReplicatedResultStore>(config, machine, incarnation, disk, registry,
-                                                 outcome_finder, host);
+                                                 outcome_finder, environment);
 }
 
 }  // namespace hulmesh

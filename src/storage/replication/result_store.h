@@ -11,7 +11,7 @@
 #include "protocol/outcome.h"
 #include "storage/format/stored_row.h"
 #include "storage/replication/result_writer.h"
-#include "storage/replication/storage_host.h"
+#include "storage/replication/storage_environment.h"
 #include "storage/store/disk.h"
 #include "topology/cluster_config.h"
 
@@ -88,6 +88,6 @@ class ResultStore : public ResultWriter {
 // outlive the store, and `outcome_finder` must call no handler after the store's destruction.
 [[nodiscard]] std::unique_ptr<ResultStore> OpenResultStore(
     const ClusterConfig& config, MachineId machine, std::uint64_t incarnation, Disk& disk,
-    const Registry& registry, OutcomeFinder& outcome_finder, StorageHost& host);
+    const Registry& registry, OutcomeFinder& outcome_finder, StorageEnvironment& environment);
 
 }  // namespace hulmesh

@@ -25,7 +25,7 @@ void StorePeers::SendBytes(MachineId destination, StoragePriority priority, Byte
   if (destination == machine_) {
     local_messages_.emplace_back(message.begin(), message.end());
   } else {
-    host_.SendStorageMessage(destination, priority, message);
+    environment_.SendStorageMessage(destination, priority, message);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "control/registry/registry.h"
-#include "storage/replication/storage_host.h"
+#include "storage/replication/storage_environment.h"
 #include "storage/replication/storage_messages.h"
 
 namespace hulmesh {
@@ -25,8 +25,8 @@ struct ReplyAddress {
 // The result stores of one epoch, as one of them sees them, and its messages to them.
 class StorePeers {
  public:
-  StorePeers(MachineId machine, const Registry& registry, StorageHost& host)
-      : machine_(machine), registry_(registry), host_(host) {}
+  StorePeers(MachineId machine, const Registry& registry, StorageEnvironment& environment)
+      : machine_(machine), registry_(registry), environment_(environment) {}
 
   // Forgets all requests. `epoch` is 0 if this machine is not a member.
   void SetEpoch(ClusterId cluster, Epoch epoch, MachineId root, const MachineSet& members);
@@ -44,7 +44,7 @@ class StorePeers {
   // Likewise. `destination` must be another machine.
   void SendBackupBytes(JobId job, MachineId destination, std::span<const Port> path,
                        ByteView message) {
-    if (IsMember(destination)) host_.SendBackup(job, destination, path, message);
+    if (IsMember(destination)) environment_.SendBackup(job, destination, path, message);
   }
   template <typename Message>
   void SendBackupMessage(MachineId destination, const Message& message) {
@@ -85,7 +85,8 @@ class StorePeers {
       handle_reply(reply);
     };
     ++pending_direct_request_count_;
-    host_.SendDirectRequest(request_id_, destination, Encode(DirectRequest{cluster_, query}));
+    environment_.SendDirectRequest(request_id_, destination,
+                                   Encode(DirectRequest{cluster_, query}));
   }
   void HandleDirectResponse(std::uint64_t request_id, ByteView message) {
     --pending_direct_request_count_;
@@ -97,7 +98,7 @@ class StorePeers {
     return pending_direct_request_count_ < kMaxDirectRequestCount;
   }
 
-  // Messages to this machine do not pass through the host.
+  // Messages to this machine do not pass through the environment.
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   [[nodiscard]] std::vector<Bytes> TakeLocalMessages();
 
@@ -113,7 +114,7 @@ class StorePeers {
 
   const MachineId machine_;
   const Registry& registry_;
-  StorageHost& host_;
+  StorageEnvironment& environment_;
   ClusterId cluster_ = 0;
   Epoch epoch_ = 0;
   MachineId root_ = kNoMachine;

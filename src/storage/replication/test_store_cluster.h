@@ -46,7 +46,7 @@ class TestStoreCluster {
     std::map<std::uint32_t, Bytes> rows;
   };
 
-  class Machine final : public StorageHost, public OutcomeFinder {
+  class Machine final : public StorageEnvironment, public OutcomeFinder {
    public:
     Machine(TestStoreCluster& cluster, MachineId id) : cluster_(cluster), id_(id) {}
 

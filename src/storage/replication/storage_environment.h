@@ -18,9 +18,9 @@ enum class StoragePriority : std::uint8_t {
 inline constexpr std::uint64_t kFirstArchiveRequestId = std::uint64_t{1} << 63U;
 
 // What a ResultStore needs from its node. No method calls back into the store.
-class StorageHost {
+class StorageEnvironment {
  public:
-  virtual ~StorageHost() = default;
+  virtual ~StorageEnvironment() = default;
 
   // Sends at most 1 MiB to ResultStore::HandleMessage of a member, which may be this machine. The
   // message arrives once, in the current epoch, or a new epoch follows. Messages of one priority to
