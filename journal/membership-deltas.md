@@ -26,6 +26,7 @@ Simulator, bytes a machine of the step with the fault, less those of a healthy s
 | Kill | 4,096 | 212, in 0.4.0 with 2,048 experts | 8.3 |
 | Cut link | 512 | 35.2 | 9.7 |
 
+Hedging now ends the step of a cut link before its epoch, so that step no longer shows these bytes. A restart was not measured.
 Of the kill on 512, the neighbors' link states are 4.3 kB, storage messages 1.6 kB and the epoch 0.7 kB.
 
 ## A link's failure still starts an epoch
