@@ -76,7 +76,6 @@ It now also expects as many slots as in the smaller of its last two steps. Exper
 
 ## What remains
 
-- The step still takes 1.7 times as long as with built-in experts. No profile was taken on quiet cores.
-- A request's row is copied three times: into its message, into the ring, and into the batch that is grouped by expert.
+- The step's time and the copies of a row are the subject of [a later entry](row-copies.md).
 - Experts with a high fixed cost are still slower with several shards than with one. Counts that the sources announce for all shards together would be exact.
 - The simulator passes a plane's client messages through its node. Only tests with real processes cover the direct writes.
