@@ -31,6 +31,8 @@ class CpuContention {
 
   [[nodiscard]] bool IsContended(Time now) const { return now < contention_end_.load(); }
 
+  void SetAlwaysContended() { contention_end_ = kNever; }
+
   // Takes the result of YieldingPoller::TakeStallTime.
   void RecordStall(Duration duration, Time now) {
     if (duration == Duration{} || IsContended(now)) return;

@@ -86,6 +86,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
             std::max<int>(layouts_.front().nodes_per_cpu, is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
         polling_(layouts_.front().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
+    // The network stack competes with threads that would fill all CPUs.
+    if (deployment_.host_ips.size() > 1 && layouts_.front().home_cpu != PollingLayout::kAnyCpu)
+      contention_.SetAlwaysContended();
     for (int index = 0; index < config_.GetPlaneCount(); ++index) {
       data_threads_.emplace_back(config_, machine, index, node_, links_, clients_, polling_,
                                  contention_, poller_.MakePeer(layouts_[1 + index]));
