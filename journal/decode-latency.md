@@ -35,7 +35,7 @@ The node's three other CPUs were idle. In `decode_16` a node has 1.5 ms of work,
 
 ## Each change by itself
 
-Pass p50 in ms on the quiet host, two runs each. The rows after the fifth are without splices.
+Pass p50 in ms on the quiet host, two runs each. The switches are in `experiments/decode_switches.patch`. Rows from the fourth on include the second, and those from the sixth on have no splices.
 
 | Change | `decode_8` | `decode_16` | Kept |
 |---|---|---|---|
@@ -60,8 +60,8 @@ Pass p50 in ms on the quiet host, two runs each. The rows after the fifth are wi
 | **On polling planes** | 82, 82 | 219, 231 (also with the next row) | 454, 448 |
 | and no delay in `ExpertBatcher` | | | 415, 428 |
 
-**The wrong guess** was that wake-ups and the order of work within a round were the limit. Reordering took about 100 us off the chain of a traced layer, and nothing measurable off the pass.
-What counts is the work of the busiest thread, and whether a row stays in one cache: a term that the worker writes takes 2 us if the node ran on the same CPU, and 7 to 10 otherwise.
+**The wrong guess** was that wake-ups and the order of work within a round were the limit. By the timeline, reordering should have saved about 100 us a layer; the pass showed nothing beyond the noise.
+What counts is the work of the busiest thread, and whether a row stays in one cache: in traces on a busy host, the worker wrote a term in 2 us if the node ran on the same CPU, and in up to 10 otherwise.
 
 ## The design
 
@@ -78,11 +78,63 @@ and so each layer, yet no thread loses the third of its time that suspends its p
 | Rule for returning to one polling thread without a home CPU | Result on that host |
 |---|---|
 | Each node counts the stalls of its threads | 100 ms a pass against 62. The likely cause: a node without stalls kept sending its tokens to the others' sleeping planes |
-| **The nodes of a host count together**, in a page that they share since their fork | Within the noise of the old version |
+| **The nodes of a host count together**, in a page that they share since their fork | At a load average of 200 to 300, 290-390 ms against 300-340, with twice the CPU time. Polling now also ends at each slow yield; that was not measured by itself |
 
 A stall counts only if input has waited for it, so a caller that computes between passes causes none. A node that is started alone has its own count.
+One of several hosts always counts as contended if its threads would fill its CPUs, since [polling starved the network stack](small-step-scheduling.md#where-polling-hurts) before. That rule was not measured.
 
 ## Python
 
 In a loop with warm caches, the checks of a call took 15 us, of which 4 searched three CPU tensors for a GPU. Ordinary tensors now skip that search.
 An expert's output was passed to a function that pybind11 created for each call; it is now returned.
+
+## Results
+
+Commit b3b4b435, which also has the new sums and worker path, against version 0.4.0. Alternating runs on the quiet host; pass p50 in ms.
+
+| Case | 0.4.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| `decode_8` | 61, 64, 54 | 43, 44, 43 | 1.4 | 3 |
+| The same, p99 of 300 passes over their p50 | | 1.58 | | 1.3 |
+| The same beside 4 busy loops | 59 | 52 | | |
+| `decode_16` | 187, 182, 178 | 131, 127, 131 | 1.4 | 2.6 |
+| The same beside 4 busy loops | 190 | 157 | | |
+| 2x2x2, 32 tokens | 797, 684 | 375, 335 | 2.1 | 3 |
+| `small_decode` on 4x4x4 | 168, 157 | 170 | 1.0 | 1.7 |
+| Built-in experts from Python, 1 token: after a small pass; after 2 layers of 512 tokens | 53-61; 52-62 | 41-54; 57-63 | | |
+| Those 2 layers: after a small pass; after themselves | 273-275; 248 | 102-104; 106-109 | | |
+
+Against that final version, one run each:
+
+| Variant | `decode_8` (43) | `decode_16` (131) | 32 tokens (335-375) |
+|---|---|---|---|
+| No home CPUs | 50 | | 356 |
+| The node's thread beside the client's; a CPU for each plane | 50; 46 | 132; not run | Not run; 340 |
+| Two data threads; one, with an I/O thread for each rank | 42; not run | As above; 130 | |
+| No splices | 44 | 137 | |
+
+All of these runs skipped the delay in `ExpertBatcher` for cheap calls. With the delay, 32 tokens took 350 ms, so that change was dropped.
+
+`tools/compare_gloo.py`, pipelined, 8 ranks on 8 cores, with four such runs side by side. Speed relative to gloo, of 0.4.0 and now; the target is 3:
+
+| Hidden size | 1 token | 32 | 512 |
+|---|---|---|---|
+| 2048 | 3.0, 3.1 | 1.0, 1.5 | 0.8, 1.1 |
+| 7168 | 2.6, 2.6 | 0.8, 1.2 | 1.9, 2.2 |
+
+On 32 cores, a layer of SwiGLU experts with one token takes 10.3 ms against 10.9. With identity experts it takes 1.13 ms against 1.19, but **27 ms of the cluster's CPU time against 10**:
+the planes poll while Python is the limit.
+
+| Two earlier findings, with one and four data threads | 1 | 4 |
+|---|---|---|
+| Single steps of 16 tokens, ms: p50, p99 of 100 | 6.5, 14.5 | 5.3, 9.7 |
+| Experts that sleep 1 ms each, a layer of 1 token, ms | 13.3 | 13.8 |
+| The same with 32 tokens; calls of an expert | 49.5; 256 | 63.5; 344 |
+
+## What remains
+
+- With two nodes a CPU nothing was gained. That profile is flat, and about half of its work is in the kernel.
+- The last sync and commit take 4.7 ms of a pass, and the first four layers 2 ms more than later ones.
+- A worker's replies still pass the node's thread, and each layer polls all parts of the node about four times.
+- The first small pass after a large one gains nothing, probably because polling resumes only after 50 ms.
+- Costly experts are called 1.3 times a layer with four shards, since each ends its own batches.

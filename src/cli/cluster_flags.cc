@@ -111,7 +111,7 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           "builtin (a synthetic expert in each node) or client",
           ParseInto(&Config::expert_mode, ParseExpertMode));
   AddFlag(command, "--data-threads", defaults.data_thread_count,
-          "Threads of a node for large batches; by default up to 4, if the hosts have the CPUs and "
+          "Threads of a node for its tokens; by default up to 4, if the hosts have the CPUs and "
           "the links carry at least 1Gbit",
           AssignTo(&Config::data_thread_count))
       ->default_str("");
