@@ -78,7 +78,7 @@ and so each layer, yet no thread loses the third of its time that suspends its p
 | Rule for returning to one polling thread without a home CPU | Result on that host |
 |---|---|
 | Each node counts the stalls of its threads | 100 ms a pass against 62. The likely cause: a node without stalls kept sending its tokens to the others' sleeping planes |
-| **The nodes of a host count together**, in a page that they share since their fork | At a load average of 200 to 300, 290-390 ms against 300-340, with twice the CPU time. Polling now also ends at each slow yield; that was not measured by itself |
+| **The nodes of a host count together**, in a page that they share since their fork | At a load average of 200 to 300, 290-400 ms against 310-340, with twice the CPU time. With polling that also ends at each slow yield (kept), 510-960 against 870-1,270 |
 
 A stall counts only if input has waited for it, so a caller that computes between passes causes none. A node that is started alone has its own count.
 One of several hosts always counts as contended if its threads would fill its CPUs, since [polling starved the network stack](small-step-scheduling.md#where-polling-hurts) before. That rule was not measured.
@@ -123,7 +123,7 @@ All of these runs skipped the delay in `ExpertBatcher` for cheap calls. With the
 | 7168 | 2.6, 2.6 | 0.8, 1.2 | 1.9, 2.2 |
 
 On 32 cores, a layer of SwiGLU experts with one token takes 10.3 ms against 10.9. With identity experts it takes 1.13 ms against 1.19, but **27 ms of the cluster's CPU time against 10**:
-the planes poll while Python is the limit.
+the planes poll while Python is the limit. In the second after its last step, a cluster with its etcd uses 0.13 CPU seconds (busy host); 0.4.0 uses 0.10 (quiet).
 
 | Two earlier findings, with one and four data threads | 1 | 4 |
 |---|---|---|
