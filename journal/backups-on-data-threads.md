@@ -64,6 +64,37 @@ Steps 2 to 6, quiet, with alternating runs of two builds that differ only in thi
 
 The gain is small, because the CPUs of this host are the limit and not the node's thread. The first steps did not change.
 
+## Page faults and wake-ups
+
+The ring's first step had about 105,000 page faults on the data threads, 61,000 on the nodes' threads and 30,000 in the client. In all steps, waking another thread took 12% of the data threads' CPU time
+and 31% of the nodes' threads', since an interrupt leaves the virtual machine.
+
+| Change, by itself | Counts for 4 steps of the ring, loaded host |
+|---|---|
+| The data threads' pools use huge pages | 75,000 fewer page faults, and 0.05 GB more for all nodes |
+| A pipe of 512 KiB for each data thread | 55,000-59,000 context switches instead of 64,000 |
+| An idle writer is woken for 4 blocks at a time | Within the noise: 55,000-59,000 instead of 58,000 |
+| Limited links with data threads get the large send buffer | Not measured by itself. Before, 3-10% of the bytes did not fit and were copied twice |
+| A batch of 4 MiB or more uses huge pages | 53,000 fewer page faults |
+
+The following are three rounds on the quiet host, with the pacing that holds no paced step. Its speed drifted by 20% within a round, so the CPU seconds say more than the times.
+The first four changes are on, except in the first row.
+
+| Ring | First step, ms | Median of the others | Nodes' CPU seconds | Kept |
+|---|---|---|---|---|
+| None of the changes | 267, 307, 340 | 190, 235, 251 | 27.5, 28.6, 28.2 | |
+| The first four | 354, 269, 298 | 177, 217, 205 | 27.3, 25.6, 25.1 | Yes |
+| And huge pages for the batch | 231, 258, 277 | 171, 204, 204 | 25.4, 25.2, 25.3 | Yes |
+| And the client's rings are faulted in when it connects | 279, 292, 247 | 247, 246, 179 | 25.9, 26.0, 23.7 | No. The upload takes 4-10 ms instead of 31-35, but it overlaps the step, and each connection would keep 32 MiB |
+| Planes yield for 0.1 ms before they sleep | 233, 275, 298 | 171, 209, 215 | 25.3, 25.8, 26.1 | No |
+| For 1 ms | 235, 322, 281 | 173, 240, 196 | 27.2, 30.8, 29.3 | No |
+| They poll as in small steps, on their home CPUs | 272, 354, 269 | 251, 293, 231 | 30.9, 31.6, 29.6 | No |
+| Reads of 256 KiB instead of 640 | 267, 296, 275 | 206, 227, 190 | 26.8, 26.4, 25.0 | No |
+
+The busiest link needs 108-113 ms, so the later steps take 1.5 to 1.9 times as long, and the first 2.0 to 2.6 times. A step's 4.2 CPU seconds in the nodes are 1.2 times that link's time on 32 cores by themselves.
+The first step also ends 17-30 ms after its last result instead of about 9, probably because it writes new blocks of the disk. In the fast case, the first four changes gave 43.4 and 44.2 CPU seconds
+instead of 46.4 and 45.0, and no clear change of the time.
+
 ## Between hosts
 
 Eight hosts with loopback addresses, the fast case over TCP, quiet. A status request every 0.3 s showed no degraded link in any run.
@@ -76,6 +107,7 @@ Eight hosts with loopback addresses, the fast case over TCP, quiet. A status req
 | Unlimited | 4 | 638-798 |
 
 Several hosts therefore get data threads by default. Each host computes the settings by itself, so the count cannot depend on its CPUs; it assumes 8.
+Smaller hosts lose only memory: with one CPU for each machine, the ring's later steps took 421-482 ms with four threads and 534-608 with one, and the nodes 1.4 GB instead of 0.5.
 A test stops each data thread of a host for 0.4 s during a step, and requires that no epoch and no degraded link follow. That needed no change.
 
 ## Wrong guesses

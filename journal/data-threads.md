@@ -40,7 +40,7 @@ A fourth thread gains little, since 8 nodes then have more threads than the host
 | A batch with up to 256 KiB of results stays on the node's thread | The two small cases above break even near 160 KiB, by linear interpolation |
 | A data thread touches its pool's huge page when it starts | My first guess for the slow small steps, which were the first few. Not measured by itself |
 | The descriptor table is reserved before any thread starts | With four data threads, it grew from 64 to 128 entries in the first steps, for which a threaded process waits an RCU grace period. The gain is not measured |
-| **Failed:** huge pages for the batch and the retained results | In a first step, the nodes' threads had 35,000-54,000 page faults instead of 147,000, but 1.8-2.0 CPU seconds instead of 1.4. Two runs each on the Xeon |
+| **Failed:** huge pages for the batch and the retained results | In a first step, the nodes' threads had 35,000-54,000 page faults instead of 147,000, but 1.8-2.0 CPU seconds instead of 1.4. Two runs each on the Xeon. They [helped later](backups-on-data-threads.md#page-faults-and-wake-ups) |
 
 With these changes, except the reserved table, on the quiet cores and 2x2x2:
 

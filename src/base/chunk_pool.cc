@@ -8,11 +8,12 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/huge_pages.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
+constexpr std::size_t kRegionBytes = kHugePageBytes;
 constexpr std::size_t kFirstContiguousBytes = kRegionBytes / 4;
 
 // These calls affect only speed, so a refusal is ignored.

@@ -1,5 +1,6 @@
 #include "dataplane/api/source_batch.h"
 
+#include "base/huge_pages.h"
 #include "base/text.h"
 #include "protocol/limits.h"
 
@@ -62,9 +63,11 @@ std::optional<Failure> SourceBatch::AllocateRows() {
   // The results wait in memory until they are committed.
   std::optional<Failure> failure = memory_.AdmitBytes(
       submit_.token_count * (row_bytes_ + result_bytes_), "its batch and the results");
-  if (!failure)
-    rows_ = std::make_unique_for_overwrite<std::uint8_t[]>(submit_.token_count * row_bytes_);
-  return failure;
+  if (failure) return failure;
+  const std::size_t size = submit_.token_count * row_bytes_;
+  rows_ = std::make_unique_for_overwrite<std::uint8_t[]>(size);
+  AdviseHugePages({rows_.get(), size});
+  return std::nullopt;
 }
 
 bool SourceBatch::HasFirstRows() const {
