@@ -228,6 +228,15 @@ TEST_F(TwoCallHedgingTest, StepsReachTheirHostAroundACutLink) {
   EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
 }
 
+// The reports still pass the link, so it holds either a barrier or an outcome.
+TEST_F(TwoCallHedgingTest, BarriersAvoidALinkThatIsCutAwayFromTheRoot) {
+  for (int count = 0; count < 6; ++count) {
+    CutLink(100ms, /*cuts_both_directions=*/false, MakeLinkId(10, 4));
+    RunFor(300ms);
+  }
+  EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
+}
+
 class OverloadTest : public HedgingTestBase {
  protected:
   // Each stall stands for a machine's wait for a CPU. Returns the dispatch records of a token.
