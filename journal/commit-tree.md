@@ -44,6 +44,47 @@ The longest time between two commits; a healthy step takes 9 to 13 ms.
 | A pause of 400 ms, of any machine but the root and the ranks | 114 | 29 ms | 32 ms |
 | A cut of 300 ms, of any link of the tree, in both directions and then in each | 126 | 307 ms | 36 ms |
 
+Real processes, `scripts/measure 'tail/*/2'`, 64 machines on a quiet host with 32 cores, before the two changes below. A run without a fault had 14-15 ms. One run each, or two where there is a range.
+
+| Fault | Longest step, ms | Slowdown |
+|---|---|---|
+| `cut_each_link`: each of the 63 links of the tree for 0.2 s | 37, at machine 2 | 1.07 |
+| `pause_each_machine`: each of the 55 other machines for 0.2 s, 0.4 s apart | 203, at machine 43 | 1.27 |
+| A lasting pause of machine 1, a child of the root | 13 | 0.98 |
+| `pause`; `cut_link` | 31; 23 | 1.06; 1.01 |
+| `pauses_500` | 29-38 | 1.06-1.07 |
+| `flapping_link_1000` | 25-31 | 1.02-1.30; in the slower run, the independent job had 1.23 too |
+| `frequent_faults` | 24-28 | 1.04-1.05 |
+| `worker_pauses_300` | 44 | 1.05 |
+| Two-call steps: `pause` of a relay; `cut_link` | 81; 85 | 1.01; 1.04 |
+
+**Two-call steps took 85 ms,** and under 50 in the simulator. Probes become rarer as a wait grows, and the wait counted from the last outcome. That job's commits were delayed by 300 ms, so a link could be silent for 75 ms
+before its probe. The wait now ends with each new call or job message too. On a loaded host, where a healthy step took 31 ms, the longest then took 56 and 58; I have no quiet run, and have not measured what the further probes cost.
+
+**A pause soon after two others nearby is still waited out.** A machine that has seen two slow neighbors within some seconds takes that for overload, and lengthens its timeouts. The other neighbors of the next paused machine
+reported it, but only reported links were hedged. The same sweep in the simulator, of 57 machines:
+
+| All links of a suspect count as unresponsive | Pauses with a step over 50 ms |
+|---|---|
+| Never | 6 |
+| **With two reporters** | 3 |
+| With one reporter | 2; but each cut link would then block 11 |
+
+Each position alone stays below 50 ms, as above. I have not traced the remaining three.
+
+## Overlapping faults
+
+`bench --workload two_replicas --hidden 7168 --link-rate 100Mbit` on 512 real processes and 32 cores, which limit the step. In step 2, two links slow to 10% and two are cut, one of each in one direction, and four adjacent machines are killed.
+All return in step 4. One run; no step failed, and no token was refused or wrong.
+
+| Step | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| Seconds | 4.65 | 3.79 | 4.66 | 4.39 | 4.73 | 4.01 | 3.69 |
+| Load ratio | 1.14 | 0.97 | 0.96 | 0.98 | 0.98 | 1.39 | 0.93 |
+
+The outlier is the step after the return, where 0.91 was achievable; a smaller run had 1.48 there. `fault/reference/*/combine` shows the same: relative to a normal step, the time ratio was at most 1.09 after the kill of a relay,
+1.07 after that of the hot machine, and 1.02 beside a slow link, but 1.29 in the step of that link's recovery. The prices of the old graph are the likely cause, which I have not traced.
+
 ## Overload
 
 Simulator, `OverloadTest`: 64 machines at 1 Gbit/s, of which a random one, rank and root included, stalls for up to 60 ms at the given mean interval. A token has 3.0 dispatch records without stalls, and a step 12.9 kB of control messages.
@@ -62,3 +103,7 @@ Simulator, `OverloadTest`: 64 machines at 1 Gbit/s, of which a random one, rank 
 
 These are single runs with random tokens, so 2% in the records is noise. Hedging neither helps nor harms there: its cost is the floods, not the tokens. No run had an epoch.
 At a round trip of 300 ms that the nodes do not know, the same stalls add under 5% records and no epoch.
+
+On real processes, 64 machines shared two cores with 32 busy loops that ran for 0.3 s of each second. In 200 steps of 8 tokens a machine, the most links a token were 1.22 times the median with the budget of reports, and 1.05 with that of suspects.
+Version 0.4.0, which has no hedges, had 1.15, so these single runs show only that no step was hedged whole. Nothing forbids that yet: a shard's burst is still 256 tokens.
+At `--link-latency 100ms`, the largest that the emulation takes, both versions had 12.05 links a token, steps of 1.9 s and no epoch.

@@ -84,4 +84,7 @@ Failing seeds of 0-1999, with nondeterministic experts in half of them. A seed's
 | `ignore_late_loss` | 1; 0 with hedging | A unit test |
 | `accept_epoch_before_admission`, `answer_slot_twice`, `count_failure_of_earlier_epoch`, `use_backup_path_of_earlier_epoch`, `load_before_shard_knows` | 0 | A unit test each |
 
+With two-call attempts and the [commit tree](commit-tree.md), the same seeds gave: `merge_report_of_other_subtree` 14, `ignore_lost_delivery` 5 and `keep_report_at_old_parent` 4.
+None found `drop_early_report`, `skip_broadcasts_for_new_child`, `accept_slot_after_rejection` or the older `fail_punctual_source`, which have a unit test each.
+
 A campaign's steps have few tokens and end within milliseconds, so an attempt seldom outlives an epoch and then completes. A focus on long steps with frequent epochs is missing.

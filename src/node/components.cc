@@ -166,6 +166,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .oldest_placement_version = exchange.GetOldestPlacementVersion(),
           .has_step_in_flight = exchange.HasStepInFlight(),
           .has_undecided_call = exchange.HasSource() || node_.jobs.IsRelayingCall(),
+          .call_event_count = exchange.GetSourceCount() + node_.jobs.GetMessageCount(),
           .is_etcd_short_of_space = node_.store->IsEtcdShortOfSpace(),
           .compute_load = exchange.GetComputeLoad(),
           .published_compute_load = exchange.SelectPublishedComputeLoad()};

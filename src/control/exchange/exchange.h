@@ -95,6 +95,8 @@ class Exchange {
   [[nodiscard]] bool NeedsPoll() const;
 
   [[nodiscard]] bool HasSource() const { return !sources_.empty(); }
+  // Returns the number of sources that have ever been opened.
+  [[nodiscard]] std::uint64_t GetSourceCount() const { return source_count_; }
   // True if a source has started and has not sealed its results in this epoch.
   [[nodiscard]] bool HasActiveSource() const { return !active_sources_.empty(); }
   // True also if a shard has reported tokens in flight.

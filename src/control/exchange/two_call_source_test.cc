@@ -85,6 +85,16 @@ TEST_F(TwoCallSourceTest, ReturnsNoSlotToARankThatMayStillHaveAMovedOne) {
   ExpectResult({2, 0});
 }
 
+TEST_F(TwoCallSourceTest, RankThatHasDeliveredIsNotLateForTheBarrierOfAReplica) {
+  SubmitAtHosts();
+  for (MachineId host = 1; host <= 4; ++host) GetExchange(host).HandleBarrier(kCall);
+  LoseRank(3);
+  RunUntilIdle();
+  EXPECT_FALSE(GetExchange(0).GetSourceState(kCall).failure);
+  PassBarrier();
+  ExpectResult({2, 0});
+}
+
 TEST_F(TwoCallSourceTest, RefusesSlotWhoseHostsAreAllLost) {
   LoseRank(3);
   LoseRank(4);

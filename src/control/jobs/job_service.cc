@@ -76,6 +76,7 @@ void JobService::HandleMessages(std::optional<Port> port, MachineId sender, Byte
 }
 
 void JobService::HandleMessage(ReceivedMessage received) {
+  ++message_count_;
   const auto handle = [&]<typename Message>(Message& content) {
     if constexpr (std::is_same_v<Message, CallReport>) {
       if (!received.port) throw CorruptData("a report has come by unicast");

@@ -48,6 +48,8 @@ class JobService {
   void SendMessages();
   [[nodiscard]] Time GetNextDeadline() const;
   void AddStatus(ClusterStatus& status) const;
+  // Returns the number of messages that have ever arrived.
+  [[nodiscard]] std::uint64_t GetMessageCount() const { return message_count_; }
   // True if the acknowledgement of an undecided call passes through this machine.
   [[nodiscard]] bool IsRelayingCall() const {
     return aggregator_.HasPendingCall() || broadcasts_.HasSyncRequest();
@@ -85,6 +87,7 @@ class JobService {
   ServingClock serving_clock_;
   // Those of this epoch that arrived before the registry had reached it.
   std::vector<ReceivedMessage> early_messages_;
+  std::uint64_t message_count_ = 0;
   std::uint64_t tree_version_ = 0;  // Of the aggregator's tree.
   bool are_waiters_outdated_ = false;
 };

@@ -28,6 +28,7 @@ struct LocalFacts {
   std::optional<PlacementVersion> oldest_placement_version;
   bool has_step_in_flight = false;      // On the root, it delays an epoch that only adds machines.
   bool has_undecided_call = false;      // Of this machine's rank, or one that it relays.
+  std::uint64_t call_event_count = 0;   // Grows while such calls make progress.
   bool is_etcd_short_of_space = false;  // On the root, it lowers the rate of outcomes.
   ComputeLoad compute_load;             // For the status.
   ComputeLoad published_compute_load;   // For the link state.

@@ -39,11 +39,13 @@ void LinkProber::SendProbe(Port port) {
   transport_.SendToNeighbor(port, EncodeControlMessage(LinkProbe{}), /*outlives_epoch=*/true);
 }
 
-void LinkProber::Poll(bool is_waiting) {
+void LinkProber::Poll(bool is_waiting, std::uint64_t call_event_count) {
   const Time deadline = std::exchange(deadline_, kNever);
   lateness_.Record(now_ > deadline ? std::min(now_ - deadline, kMaxLateness) : Duration{}, now_);
   ChargeReports();
   RecordOutcomes();
+  // A pipelined job goes on without outcomes, while its commits are delayed.
+  if (std::exchange(call_event_count_, call_event_count) != call_event_count) progress_time_ = now_;
   if (!is_waiting || !state_.is_member || lateness_.Get() == kMaxLateness) {
     idle_time_ = now_;
     return;
@@ -129,7 +131,7 @@ Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
   }
   // A silence of less than a step is normal, and a wait that is long anyway needs fewer probes.
   const Time start_time = std::max(input_time, idle_time_);
-  const Duration wait = start_time - std::max(idle_time_, outcome_time_);
+  const Duration wait = start_time - std::max({idle_time_, outcome_time_, progress_time_});
   return start_time + std::max({kMinTimeout, timeout / 2, GetStepTime(), wait / 4});
 }
 

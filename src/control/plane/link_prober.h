@@ -21,7 +21,8 @@ class LinkProber {
 
   void HandleLinkUp(Port port) { links_[port] = {}; }
   void HandleProbe(Port port, const LinkProbe& probe);
-  void Poll(bool is_waiting);
+  // `call_event_count` is that of LocalFacts.
+  void Poll(bool is_waiting, std::uint64_t call_event_count);
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
   [[nodiscard]] std::uint8_t GetUnresponsivePorts() const;
   // True if the cluster's budget allows a report on a machine that is not yet a suspect.
@@ -55,6 +56,8 @@ class LinkProber {
   Time deadline_ = kNever;
   Time idle_time_{};  // Of the latest Poll without a wait.
   Time outcome_time_{};
+  Time progress_time_{};  // Of the latest change of `call_event_count_`.
+  std::uint64_t call_event_count_ = 0;
   // Between the latest outcomes. The first steps of a cluster count as long.
   std::array<Duration, 2> step_intervals_{std::chrono::hours(1), std::chrono::hours(1)};
   std::uint64_t decided_step_count_ = 0;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control/plane/suspects.h"
 #include "control/plane/testing/test_cluster.h"
 
 namespace hulmesh {
@@ -40,6 +41,28 @@ class LinkProberTest : public testing::Test, public TestCluster {
 TEST_F(LinkProberTest, ReportsSilentLinkWithinMillisecondsBesideShortSteps) {
   RunSteps(1ms);
   EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
+TEST_F(LinkProberTest, ProbesStayFrequentWhileCallsGoOnWithoutOutcomes) {
+  RunSteps(1ms);
+  for (int count = 0; count < 200; ++count) {
+    ++machines[0]->facts.call_event_count;
+    RunFor(10ms);
+  }
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
+TEST(SuspectsTest, TwoReportersBlockAllLinksOfAMachine) {
+  const ClusterConfig config{.topology = MakeTorus({4, 4, 1}),
+                             .placement = {std::vector<ExpertId>(16, 0)},
+                             .expert_count = 1};
+  ClusterState state(config, 0, 1);
+  state.record.machines.assign(16, {.incarnation = 1, .live_ports = 0xF});
+  const LinkId unreported_link = MakeLinkId(1, 2);  // To machine 5, as are the other two.
+  state.view.unresponsive_links = {MakeLinkId(4, 0)};
+  EXPECT_FALSE(MakeLinkSnapshot(state).IsUnresponsive(unreported_link));
+  state.view.unresponsive_links.push_back(MakeLinkId(6, 1));
+  EXPECT_TRUE(MakeLinkSnapshot(state).IsUnresponsive(unreported_link));
 }
 
 TEST_F(LinkProberTest, TimeoutFollowsALongStep) {

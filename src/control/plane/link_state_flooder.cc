@@ -65,7 +65,7 @@ void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
 
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
   losses_.RecordClosedLinks();
-  prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call);
+  prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call, facts.call_event_count);
   const bool may_report_worker =
       prober_.CanReport() || state_.link_states.GetState(state_.machine).has_unresponsive_worker;
   LinkState local{.has_resigned = has_resigned,

@@ -1,5 +1,7 @@
 #include "control/plane/suspects.h"
 
+#include <set>
+
 #include "dataplane/transport/path_tree.h"
 
 namespace hulmesh {
@@ -26,11 +28,21 @@ MachineSet FindSuspects(const ClusterState& state) {
   return suspects;
 }
 
-// Returns both directions of the unresponsive links, in ascending order.
+// Returns both directions of the unresponsive links, and of all links of a machine with several
+// reporters. Its other neighbors may have long timeouts, after recent delays. They are ascending.
 std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
+  const Topology& topology = state.config.topology;
   std::vector<LinkId> links = state.view.unresponsive_links;
-  for (const LinkId link : state.view.unresponsive_links)
-    links.push_back(state.config.topology.GetReverseLink(link));
+  std::map<MachineId, std::set<MachineId>> reporters;
+  for (const LinkId link : links)
+    reporters[topology.GetEndpoint(link).machine].insert(GetSender(link));
+  for (const auto& [suspect, machines] : reporters) {
+    for (Port port = 0; port < kPortCount && machines.size() > 1; ++port) {
+      if (state.record.IsLive(MakeLinkId(suspect, port)))
+        links.push_back(MakeLinkId(suspect, port));
+    }
+  }
+  for (const LinkId link : std::vector(links)) links.push_back(topology.GetReverseLink(link));
   std::ranges::sort(links);
   return links;
 }
