@@ -46,6 +46,11 @@ class LocalExperts:
         self.indexes = {expert: index for index, expert in enumerate(experts)}
         self._kernel_layer = kernel_layer
 
+    def __del__(self) -> None:
+        # Each parameter refers to its layer through `weight_loader`. The garbage collector would
+        # break that cycle late, or never if vLLM has frozen it.
+        self._kernel_layer.__dict__.clear()
+
     def run_experts(self, experts: list[int], row_counts: list[int], rows: Any) -> Any:
         """Returns unweighted outputs: each row is a token with one expert of weight 1."""
         layer = self._kernel_layer
