@@ -121,7 +121,8 @@ def supervise_engines(
                     restarted_ranks.add(rank)
             elif not engine.is_ready and is_listening(engine.address):
                 engine.is_ready = True
-                url = "http://{}:{}".format(*engine.address)
+                host, port = engine.address
+                url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
                 print(f"engine {rank} is ready at {url}, pid {engine.process.pid}", flush=True)
         time.sleep(_POLL_INTERVAL_SECONDS)
     sys.exit("no engine is left")
