@@ -196,10 +196,12 @@ def _view_bytes(array: Array, name: str, type_name: str) -> NDArray[np.uint8]:
 def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, Any]:
     """The scales' size and shape select the dtype."""
     dtype, byte_count, scale_count = "fp8", hidden_size, count_scales(hidden_size)
-    # FP8 also takes its scales in a float type of one byte.
+    # FP8 also takes its scales in a float type of one byte. For one block, MXFP8 has its shape.
     has_fp8_shape = (*np.shape(values)[1:], *np.shape(scales)[1:]) == (byte_count, scale_count)
     is_byte_type = getattr(scales, "itemsize", 0) == 1 and np.ndim(values) == np.ndim(scales) == 2
-    if is_byte_type and (_get_type_name(scales) == "uint8" or not has_fp8_shape):
+    scale_name = _get_type_name(scales)
+    is_mxfp8 = hidden_size == BLOCK_LAYOUTS["mxfp8"][1] and scale_name == "float8_e8m0fnu"
+    if is_byte_type and (scale_name == "uint8" or is_mxfp8 or not has_fp8_shape):
         values = values if is_tensor(values) else np.asarray(values)
         dtype, row_size = identify_rows((values, scales))
         if row_size != hidden_size:
