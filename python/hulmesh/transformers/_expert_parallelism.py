@@ -30,7 +30,7 @@ from hulmesh.transformers._processes import (
     read_rank_experts,
     read_slot_arrays,
 )
-from hulmesh.transformers._serving import VERSION_HINT, ServingState
+from hulmesh.transformers._serving import VERSION_HINT, ServingState, repeat_after_restart
 from hulmesh.transformers._stale_optimizers import find_parameter_optimizers, guard_steps
 from hulmesh.transformers._training import TrainingState, describe_replicas
 from hulmesh.transformers._weights import find_experts_modules
@@ -277,14 +277,19 @@ class ExpertParallelism:
         self._check_layer(layer)
         state, rows, is_training = self._state, x.bfloat16(), self._is_training_pass()
         is_differentiable = is_training and isinstance(state, TrainingState)
-        with torch.set_grad_enabled(is_differentiable):
+
+        def run_step() -> Any:
             if isinstance(state, TrainingState):
                 step = state.submit_layer(layer, (rows, ids, weights))
             else:
                 step = state.submit_layer(layer, (rows, ids, weights), self.lockstep)
             if layer == len(self._module_names) - 1:
                 step.done()  # Ends the delay of the commit, which then overlaps with the head.
-            output = step.get_outputs()[self._rank].output
+            return step.get_outputs()[self._rank].output
+
+        is_collective = self.lockstep or isinstance(state, TrainingState)
+        with torch.set_grad_enabled(is_differentiable):
+            output = run_step() if is_collective else repeat_after_restart(run_step, self._timeout)
         if torch.is_grad_enabled() and not is_differentiable:
             if not rows.requires_grad and self._experts.is_trainable(layer):
                 rows = rows.detach().requires_grad_()

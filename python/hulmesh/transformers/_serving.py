@@ -2,12 +2,20 @@
 
 import contextlib
 import threading
-from collections.abc import Iterator
-from typing import Any
+import time
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
 
 from hulmesh._iterations import Iteration
 from hulmesh.client import Client
-from hulmesh.errors import Error, IterationFailed, OutcomeUnknown, StepFailed
+from hulmesh.errors import (
+    Error,
+    FailureReason,
+    IterationFailed,
+    OutcomeUnknown,
+    RankLost,
+    StepFailed,
+)
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._group_steps import (
     append_hint,
@@ -29,6 +37,21 @@ VERSION_HINT = (
     "all processes must make this call with the same get_version(); restart one that differs with "
     "the others' version="
 )
+
+_Result = TypeVar("_Result")
+
+
+def repeat_after_restart(call: Callable[[], _Result], timeout: float) -> _Result:
+    """Repeats `call`, for up to `timeout` seconds, if its steps were lost with the client's node.
+    Only for a job without peers."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            return call()
+        except (RankLost, StepFailed) as error:
+            is_lost = isinstance(error, RankLost) or error.reason == FailureReason.ABANDONED
+            if not is_lost or time.monotonic() >= deadline:
+                raise
 
 
 class ServingState:
@@ -65,7 +88,8 @@ class ServingState:
         return step
 
     def end_pass(self) -> None:
-        self.client.synchronize()
+        # The pass has its outputs, so it does not need the commit of a lost step.
+        repeat_after_restart(self.client.synchronize, self.client._timeout)
         # Without steps, it would raise the failures of the final steps of finished processes.
         if self._has_group_steps:
             self._has_group_steps = self._awaits_group_step = False
