@@ -170,10 +170,15 @@ def test_changed_checkpoint_is_not_loaded(launcher, checkpoint, send_requests):
 
 def test_no_request_fails_while_a_node_restarts(launcher, send_requests, run_hulmesh):
     flag = f"--state-dir={launcher.get_state_dir()}"
+
+    def is_evicted():
+        status = json.loads(run_hulmesh("status", flag, "--json", check=False).stdout or "{}")
+        return status.get("member_count") == 2
+
     with send_requests(RANKS):
         pid_path = Path(launcher.get_state_dir(), "machines", "0", "pid")
         os.kill(int(pid_path.read_text().split()[0]), signal.SIGKILL)
-        wait_until(lambda: run_hulmesh("status", flag, "--check", check=False).returncode != 0)
+        wait_until(is_evicted)
         run_hulmesh("up", flag)
 
 
