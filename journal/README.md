@@ -11,6 +11,11 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Jobs, and how calls pair](jobs-and-pairing.md)
 - [Resending only the lost attempts](local-repair.md)
 - [Hedging overdue tokens and backups](hedging.md)
+- [A commit tree that avoids silent machines](commit-tree.md)
+- [Cheaper epochs, and none for a link's rate](membership-deltas.md)
+- [One damper, and a root that moves without an eviction](flap-damping.md)
+- [Jobs that store nothing](non-durable-jobs.md)
+- [Isolating jobs](job-isolation.md)
 - [Replacing a failed etcd leader](etcd-failover.md)
 - [Iterations](iterations.md)
 - [Changing and replacing a model](model-identity.md)
@@ -23,6 +28,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Routing
 
 - [Holds and stretches only where they can keep the load promise](routing-replicas.md)
+- [One pace rule in place of the holds, and a thread for the solver (not adopted)](routing-pace.md)
 - [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
@@ -44,6 +50,10 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [A boundary between the data plane and the control plane](data-plane-boundary.md)
 - [A plane for each thread](data-threads.md)
 - [The client's path with several threads](client-path.md)
+- [Copies of rows between a node and its client](row-copies.md)
+- [Sums in one pass](sum-tiles.md)
+- [Decode latency](decode-latency.md)
+- [MXFP8, MXFP4 and NVFP4 rows](block-scaled-rows.md)
 - [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
 - [A node's memory](node-memory.md)
@@ -65,6 +75,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Storage
 
 - [One synced log a machine](result-log.md)
+- [Backups on the data threads](backups-on-data-threads.md)
 - [The disk's bandwidth in large steps](disk-bandwidth.md)
 - [Reading from non-members instead of a copy in each part](reads-from-non-members.md)
 - [Slow disks](slow-disks.md)
@@ -111,6 +122,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
+- [Baselines: MPI and the roofline](baselines.md)
 - [A manual for a newcomer](manual.md)
 - [Version 0.5.0 against 0.4.0](measurements-0.5.0.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
