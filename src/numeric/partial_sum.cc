@@ -92,6 +92,7 @@ class TileReader {
     Require<CorruptData>(!input.is_single_term || std::ssize(input.bytes) == 2L * hidden_size,
                          "term has {} bytes; expected 2 * hidden_size={}", input.bytes.size(),
                          hidden_size);
+    Require<CorruptData>(!input.bytes.empty(), "partial sum has 0 bytes");
     is_term_ = input.is_single_term;
     next_ = input.bytes.data();
     end_ = std::to_address(input.bytes.end());
