@@ -2,6 +2,27 @@
 
 `scripts/measure short` on 32 idle AMD EPYC vCPUs without AVX-512, alternately with commit 4bc7132, three times each. Every token was verified. Cells are the three runs in order.
 
+## With backups on the data threads, and polling planes (commit 0aaa7261)
+
+The host had no AVX-512, and no run lost over 8 CPU seconds to the hypervisor.
+
+| Case | 0.4.0 | 0aaa7261 |
+|---|---|---|
+| `fast`, p50 in s | 0.940, 0.818, 0.928 | 0.355, 0.386, 0.388 |
+| `fast_client` | 1.163, 0.940, 1.040 | 0.610, 0.566, 0.607 |
+| 3x3x3, 512 tokens, client-hosted experts | 0.343, 0.335, 0.345 | 0.281, 0.286, 0.310 |
+| `ring_10gbit`, p50 in s | 0.638, 0.581, 0.590 | 0.221, 0.208, 0.205 |
+| The same, p99 over the busiest link | 7.23, 6.68, 6.68 | 3.02, 3.01, 2.96 |
+| `decode_8`, pass p50 in ms | 65.9, 60.1, 61.7 | 45.0, 42.4, 40.8 |
+| `decode_16` | 183.9, 178.2, 177.2 | 139.4, 132.4, 130.8 |
+| `reference`, p50 in s | 0.971, 0.953, 0.942 | 1.023, 1.026, 0.982 |
+| The same, p99 | 1.185, 1.161, 1.181 | 1.321, 1.291, 1.260 |
+| `rebalanced`, p50 | 1.070, 1.065, 1.114 | 0.801, 0.862, 0.780 |
+| `pause`, longest step in ms | 737, 736, 736 | 25, 13, 26 |
+| `cut_link` | 736, 735, 733 | 24, 24, 23 |
+
+`reference` is slower in all three pairs, by 4-8% at the median and 7-11% at the p99. The cause is not known. The ring's p99 is its first step, which the router [holds](routing-pace.md).
+
 ## Without hedges in long steps (commit 70ad265c)
 
 | Case | 0.4.0 | 70ad265c |
