@@ -23,6 +23,16 @@ The host had no AVX-512, and no run lost over 8 CPU seconds to the hypervisor.
 
 `reference` is slower in all three pairs, by 4-8% at the median and 7-11% at the p99. The cause is not known. The ring's p99 is its first step, which the router [holds](routing-pace.md).
 
+| `tail/*`, on d519bf75 | 0.4.0 | d519bf75 |
+|---|---|---|
+| `large_job` at 5 Mbit/s, slowdown of the dependent job | 3.08, 3.01, 3.07 | 1.92, 1.88, 1.88 |
+| The same of the independent job | 2.57, 2.47, 2.72 | 1.64, 1.64, 1.64 |
+| `two_call/pause`, longest step in ms | 733, 724, 724 | 88, 47, 17 |
+| `two_call/cut_link` | 742, 741, 743 | 42, 87, 108 |
+| `pause_root_after_neighbor_2500` | 4,541, 4,541, 4,539 | 326, 294, 358 |
+
+In a profile of `reference`, `__schedule` had 1,100 to 1,600 samples of about 45,000, and was not among the first 22 symbols of 0.4.0. `do_sched_yield` was listed too, so nodes poll within its steps.
+
 ## Without hedges in long steps (commit 70ad265c)
 
 | Case | 0.4.0 | 70ad265c |
