@@ -20,6 +20,9 @@ class PollingPolicy {
   // What follows a round within this time belongs to the same step or to its commit. A step whose
   // links need longer is large too.
   static constexpr Duration kStepEndTime = std::chrono::milliseconds(50);
+  // Nodes that share a CPU poll again only this long after a large step. Their parts of it end at
+  // different times, and the first would take the CPU from the last.
+  static constexpr Duration kSharedCpuPause = std::chrono::seconds(1);
 
   // Of any thread.
   struct ShardRound {
@@ -40,6 +43,7 @@ class PollingPolicy {
   // With `is_short_of_cpus`, the node never polls: the network stack needs its CPU.
   PollingPolicy(int nodes_per_cpu, bool is_short_of_cpus)
       : long_delay_(std::min(kLongBatchingDelay, nodes_per_cpu * kLongDelayPerNodeOfCpu)),
+        pause_(nodes_per_cpu > 1 ? kSharedCpuPause : kStepEndTime),
         allows_polling_(!is_short_of_cpus) {}
 
   // Returns whether more input is likely to follow soon, and should not wait for a wake-up.
@@ -62,12 +66,13 @@ class PollingPolicy {
   [[nodiscard]] bool AllowsPolling(const ShardRound& round, bool is_step_long) {
     if (is_step_long || round.open_result_bytes > kMaxOpenResultBytes ||
         round.minimum_step_duration > kStepEndTime) {
-      long_step_end_.store(round.start_time + kStepEndTime, std::memory_order_relaxed);
+      long_step_end_.store(round.start_time + pause_, std::memory_order_relaxed);
     }
     return allows_polling_ && round.start_time >= long_step_end_.load(std::memory_order_relaxed);
   }
 
   const Duration long_delay_;
+  const Duration pause_;
   const bool allows_polling_;
   std::uint64_t sent_step_bytes_ = 0;
   Time commit_end_{};

@@ -50,6 +50,13 @@ TEST(PollingPolicyTest, StopsAllThreadsAfterABatchingDelayOrWhileTheWorkerComput
   }
 }
 
+TEST(PollingPolicyTest, PausesLongerAfterALargeStepIfNodesShareACpu) {
+  PollingPolicy policy(/*nodes_per_cpu=*/16, /*is_short_of_cpus=*/false);
+  EXPECT_FALSE(policy.ExpectsInputAfter({.shard = {kStart}, .batching_delay = 2ms}));
+  EXPECT_FALSE(policy.ExpectsInputAfter({.shard = {kStart + 900ms}, .has_open_tokens = true}));
+  EXPECT_TRUE(policy.ExpectsInputAfter({.shard = {kStart + 1s}, .has_open_tokens = true}));
+}
+
 TEST(PollingPolicyTest, StopsAllThreadsDuringALargeStepOfOnePlane) {
   for (const PollingPolicy::ShardRound& round :
        {PollingPolicy::ShardRound{kStart, 1000, PollingPolicy::kMaxOpenResultBytes + 1},
