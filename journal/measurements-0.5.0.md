@@ -21,7 +21,7 @@ The host had no AVX-512, and no run lost over 8 CPU seconds to the hypervisor.
 | `pause`, longest step in ms | 737, 736, 736 | 25, 13, 26 |
 | `cut_link` | 736, 735, 733 | 24, 24, 23 |
 
-`reference` is slower in all three pairs, by 4-8% at the median and 7-11% at the p99. The cause is not known. The ring's p99 is its first step, which the router [holds](routing-pace.md).
+`reference` is slower in all three pairs, by 4-8% at the median and 7-11% at the p99. The ring's p99 is its first step, which the router [holds](routing-pace.md).
 
 | `tail/*`, on d519bf75 | 0.4.0 | d519bf75 |
 |---|---|---|
@@ -32,6 +32,16 @@ The host had no AVX-512, and no run lost over 8 CPU seconds to the hypervisor.
 | `pause_root_after_neighbor_2500` | 4,541, 4,541, 4,539 | 326, 294, 358 |
 
 In a profile of `reference`, `__schedule` had 1,100 to 1,600 samples of about 45,000, and was not among the first 22 symbols of 0.4.0. `do_sched_yield` was listed too, so nodes poll within its steps.
+The pause of polling after a large step had been shortened from 1 s to 50 ms, for [decode passes](decode-latency.md), and not measured on 512 processes. 7ba2d53d restores 1 s where nodes share a CPU.
+These runs alternated with d519bf75, not with 0.4.0:
+
+| Case | d519bf75 | 7ba2d53d |
+|---|---|---|
+| `reference`, p50 in s | 1.092, 0.966, 1.044 | 0.909, 0.934, 0.937 |
+| The same, p99 | 1.349, 1.217, 1.205 | 1.204, 1.272, 1.236 |
+| `rebalanced`, p50 | 0.751, 0.815, 0.770 | 0.741, 0.746, 0.737 |
+
+The p99 is the first step, and is still about 5% above that of 0.4.0.
 
 ## Without hedges in long steps (commit 70ad265c)
 
