@@ -54,6 +54,14 @@ class BenchCommand {
           options_.expert_load_time = ParseDuration("--expert-load-time", text);
         },
         "With --expert-mode client, the time to load a moved expert of one layer, such as 1s");
+    command.add_option("--timeline", options_.timeline_path,
+                       "Writes each machine's phases and thread times to this file");
+    command.add_option_function<std::string>(
+        "--timeline-interval",
+        [this](const std::string& text) {
+          options_.timeline_interval = ParseDuration("--timeline-interval", text);
+        },
+        "The time between two samples of --timeline; 20ms by default");
     CLI::Option* const expert = command.add_option(
         "--expert", python_.function,
         "A Python expert, module:function(layer, expert, rows); implies --expert-mode client");

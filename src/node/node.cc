@@ -348,7 +348,8 @@ NodeStatus Node::GetStatus() const {
           .has_all_links = has_all_links,
           .decided_step_count = parts_->state.registry.decided_step_count,
           .open_token_count = GetInlineTokenCount() + parts_->shards.GetPlaneTokenCount(),
-          .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt};
+          .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt,
+          .latest_call_times = parts_->jobs.GetCalls().GetLatestTimes()};
 }
 
 LinkMonitor& Node::GetLinkMonitor() { return parts_->monitor; }

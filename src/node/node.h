@@ -15,6 +15,7 @@
 #include "dataplane/transport/link_monitor.h"
 #include "node/plane_messages.h"
 #include "protocol/admin_message.h"
+#include "protocol/call_times.h"
 #include "protocol/cluster_status.h"
 #include "protocol/log_entries.h"
 #include "protocol/store_messages.h"
@@ -90,6 +91,7 @@ struct NodeStatus {
   std::uint64_t decided_step_count = 0;
   std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
   std::optional<ResultCounts> result_counts;  // On the root, once all members have counted.
+  CallTimes latest_call_times;                // Of the last call that this rank has finished.
 };
 
 struct NodeComponents;

@@ -401,7 +401,9 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
     SendReport(job, id, call, ReportKind::kDelivered);
   }
-  if (source.confirmed) SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
+  if (!source.confirmed) return;
+  SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
+  latest_times_ = {call.start_time, call.tokens_time, call.confirmation_time};
 }
 
 void CallTracker::RequestFailure(const Job& job, const CallId& id, OpenCall& call,

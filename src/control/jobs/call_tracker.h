@@ -7,6 +7,7 @@
 #include "control/jobs/client_channel.h"
 #include "control/jobs/job_messages.h"
 #include "control/registry/job_table.h"
+#include "protocol/call_times.h"
 
 namespace hulmesh {
 
@@ -47,6 +48,7 @@ class CallTracker {
   [[nodiscard]] CallIndex FindFirstIncompleteCall(const Job& job) const;
   // Returns one more than the latest call of `job` that this process has accepted, or 0.
   [[nodiscard]] CallIndex GetUsedEndIndex(JobId job) const;
+  [[nodiscard]] const CallTimes& GetLatestTimes() const { return latest_times_; }
 
  private:
   enum class Stage : std::uint8_t { kHeld, kStarted, kAfterBarrier };
@@ -138,6 +140,7 @@ class CallTracker {
   const Time& now_;
   std::map<JobId, JobCalls> job_calls_;
   std::set<JobId> changed_jobs_;
+  CallTimes latest_times_;
 };
 
 }  // namespace hulmesh

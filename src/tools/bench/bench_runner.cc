@@ -14,6 +14,7 @@
 #include "tools/bench/interval_metrics.h"
 #include "tools/bench/measurement_exchange.h"
 #include "tools/bench/membership_tracker.h"
+#include "tools/bench/timeline_recorder.h"
 #include "tools/bench/usage_summary.h"
 #include "tools/bench/weight_slots.h"
 
@@ -116,7 +117,13 @@ class BenchRun {
         report_(scenario, "bench"),
         weight_slots_(config_, options.expert_load_time),
         client_(state_directory.GetRoot(),
-                MakeClientOptions(config_, ranks_, experts, weight_slots_, options.is_durable)) {}
+                MakeClientOptions(config_, ranks_, experts, weight_slots_, options.is_durable)) {
+    if (options.timeline_path.empty()) return;
+    Require(options.is_durable && !IsBackToBack(),
+            "--timeline needs durable steps with a gap between them, so it excludes --no-durable, "
+            "--back-to-back, --pipelined and --window");
+    timeline_.emplace(state_directory, options.timeline_path, options.timeline_interval);
+  }
 
   RunReport Run() {
     for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {
@@ -226,6 +233,7 @@ class BenchRun {
           options_.is_pipelined ? index - index % concurrency_ : index;
       while (submitted_count < std::min(step_count_, first_in_flight + concurrency_)) {
         BenchStep& next_step = steps_[submitted_count++];
+        if (timeline_) timeline_->StartSampling();
         SubmitStep(next_step);
         if (options_.is_pipelined) next_step.WaitForOutputs();
       }
@@ -246,6 +254,11 @@ class BenchRun {
       const bool is_last = index + 1 == step_count_;
       if (is_last) batch_.timed_seconds = ConvertToSeconds(ReadClock() - start_time);
       if (is_last || !IsBackToBack()) SampleCounters();
+      if (timeline_) {
+        timeline_->WriteStep(step.GetStep(), step.GetTimes().submitted.time_since_epoch(),
+                             step.GetTimes().acknowledged.time_since_epoch(), batch_.samples[index],
+                             batch_.samples[index + 1]);
+      }
       options_.on_step_completed(step.GetStep());
     }
 
@@ -449,6 +462,7 @@ class BenchRun {
   RunReport report_;
   WeightSlots weight_slots_;
   Client client_;
+  std::optional<TimelineRecorder> timeline_;
 
   // The current batch. Its steps wait for their pending calls, so they are destroyed first.
   std::deque<BenchStep> steps_;

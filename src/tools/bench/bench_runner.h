@@ -22,6 +22,8 @@ struct BenchOptions {
   bool is_durable = true;        // As in ClientOptions.
   double timeout_seconds = 600;  // For each step.
   Duration expert_load_time{};   // Per expert and layer that moves to a client-hosted worker.
+  std::string timeline_path;     // If it is set, a TimelineRecorder writes it.
+  Duration timeline_interval = std::chrono::milliseconds(20);
   // Called after each step of a batch, between two timed steps.
   std::function<void(std::uint64_t step)> on_step_completed;
   StepObserver on_step_checked;
