@@ -15,7 +15,7 @@ the old one, so the epoch for that loss admitted it. Its remaining links caused 
 
 ## Fix
 
-The links of such a machine are [on probation](../flap-damping.md), so neither it nor the machines behind it join until it has lasted twice as long as before. The root moves to the largest remaining side.
+The links of such a machine are [on probation](../flap-damping.md), so it does not join until it has lasted twice as long as before, unless a member needs it ([NW230](NW230-probation-evicts-healthy-machines.md)). The root moves to the largest remaining side.
 
 ## Failed attempts
 
@@ -23,9 +23,9 @@ The first fix omitted a restarted member only if the others did not need it for 
 
 ## Cost
 
-From its third failure on, such a machine returns up to 5 s late, and so do the machines behind it.
+From its third failure on, such a machine returns up to 5 s late, and so do the machines that its crash has cut off.
 
 ## Test
 
 `CrashLoopTest` has a simulated line of five machines whose middle one restarts every 1.5 s. It committed no step in 60 s with 22 of 24 seeds, and now commits 45 to 47 with its four. It also has two machines in alternating crash loops.
-`FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`, `MachineBehindOneInCrashLoopReturnsWhenThatIsStable` and `LargerSideOfAMachineInCrashLoopGetsTheRoot`.
+`FlappingTest.MachineThatRestartsBeforeItsEvictionStopsCausingEpochs`.

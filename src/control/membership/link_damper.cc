@@ -61,10 +61,10 @@ void LinkDamper::UpdateState(LinkState& state, Time now) {
       link.session = state.sessions[port];
       link.start_time = now;
     }
-    if (link.session == 0) continue;
-    const Duration uptime = now - link.start_time;
-    if (uptime < link.cable_failures.required_uptime) state.held_down_ports |= 1U << port;
-    if (uptime < link.connection_failures.required_uptime) state.probation_ports |= 1U << port;
+    const Duration age = now - link.start_time;  // Of the connection, or of its absence.
+    if (link.session != 0 && age < link.cable_failures.required_uptime)
+      state.held_down_ports |= 1U << port;
+    if (age < link.connection_failures.required_uptime) state.probation_ports |= 1U << port;
   }
 }
 

@@ -10,7 +10,8 @@ namespace hulmesh {
 // The cluster's only flap damping. After repeated failures, a link's next connection must last
 // twice as long as the failed ones. Until then the link has one or both of two flags:
 // - Held down, if the cable has failed: epochs omit it, unless the members need it.
-// - On probation, whatever has failed: no machine joins through it, and the root must not need it.
+// - On probation, whatever has failed: no machine joins through it unless a member needs that,
+//   and the root must not need it. This flag lasts as long after a connection's end.
 // See journal/flap-damping.md.
 class LinkDamper {
  public:

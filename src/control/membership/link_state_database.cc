@@ -276,10 +276,7 @@ MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
 
 MachineSet LinkStateDatabase::FindAdmissibleComponent(const EpochRecord& record) const {
   return SearchComponent(machine_, [&](LinkId link) {
-    const MachineId receiver = topology_.GetEndpoint(link).machine;
-    return !HasFlagAtEitherEnd(link, &LinkState::probation_ports) ||
-           (record.epoch != 0 &&
-            record.machines[receiver].incarnation == states_[receiver].incarnation);
+    return !IsOnProbation(link) || IsMember(record, topology_.GetEndpoint(link).machine);
   });
 }
 
@@ -287,9 +284,8 @@ std::vector<int> LinkStateDatabase::CountReliablyConnected(const MachineSet& mac
                                                            MachineId root) const {
   const auto is_reliable = [&](LinkId link) {
     const bool is_at_root = GetSender(link) == root || topology_.GetEndpoint(link).machine == root;
-    return !HasFlagAtEitherEnd(link, &LinkState::probation_ports) &&
-           !(is_at_root && root != machine_ &&
-             HasFlagAtEitherEnd(link, &LinkState::suspected_ports));
+    return !IsOnProbation(link) && !(is_at_root && root != machine_ &&
+                                     HasFlagAtEitherEnd(link, &LinkState::suspected_ports));
   };
   std::vector<int> counts(states_.size(), HasUnreliableLink() ? 0 : machines.GetCount());
   for (const MachineId machine : machines.ToVector()) {

@@ -67,6 +67,14 @@ class LinkStateDatabase {
   [[nodiscard]] bool IsHeldDown(LinkId link) const {
     return HasFlagAtEitherEnd(link, &LinkState::held_down_ports);
   }
+  [[nodiscard]] bool IsOnProbation(LinkId link) const {
+    return HasFlagAtEitherEnd(link, &LinkState::probation_ports);
+  }
+  // Returns whether `record` has the machine's present process.
+  [[nodiscard]] bool IsMember(const EpochRecord& record, MachineId machine) const {
+    return record.epoch != 0 &&
+           record.machines[machine].incarnation == states_[machine].incarnation;
+  }
   // Returns the machines that live links connect to this one.
   [[nodiscard]] MachineSet FindComponent() const;
   // Returns those that it still reaches if all suspected links have failed.

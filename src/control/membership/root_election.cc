@@ -5,11 +5,10 @@ namespace hulmesh {
 MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& link_states,
                           const EpochRecord& record, const MachineSet& component) {
   // The usual case needs no pass over all states.
-  if (record.epoch != 0 && component.Contains(record.root) &&
-      !record.drained.Contains(record.root) && !link_states.HasUnreliableLink()) {
-    const LinkState& root = link_states.GetState(record.root);
-    if (!root.has_resigned && root.incarnation == record.machines[record.root].incarnation)
-      return record.root;
+  if (link_states.IsMember(record, record.root) && component.Contains(record.root) &&
+      !record.drained.Contains(record.root) && !link_states.HasUnreliableLink() &&
+      !link_states.GetState(record.root).has_resigned) {
+    return record.root;
   }
   const std::vector<MachineId> machines = component.ToVector();
   std::vector<int> resigned_counts(
@@ -23,8 +22,7 @@ MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& 
       link_states.CountReliablyConnected(component, record.root);
   return std::ranges::min(machines, {}, [&](MachineId machine) {
     const LinkState& state = link_states.GetState(machine);
-    const bool is_member =
-        record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
+    const bool is_member = link_states.IsMember(record, machine);
     const bool is_drained = record.drained.Contains(machine);
     const bool is_root = is_member && machine == record.root;
     return std::tuple(state.has_resigned, -connected_counts[machine], !is_root || is_drained,
@@ -37,19 +35,23 @@ bool HasQuorum(const MachineSet& component, const MachineSet& members, int machi
          2 * component.GetCount() > machine_count;
 }
 
-bool IsHalfBehindBridge(const Topology& topology, const EpochRecord& record,
-                        const MachineSet& component) {
+std::optional<LinkId> FindBridgeLink(const Topology& topology, const EpochRecord& record,
+                                     const MachineSet& component) {
   const MachineSet members = record.GetMembers();
   const MachineSet reached_members = component & members;
-  if (2 * reached_members.GetCount() + 1 < members.GetCount()) return false;
-  MachineSet neighbors;
+  if (2 * reached_members.GetCount() + 1 < members.GetCount()) return std::nullopt;
+  std::optional<LinkId> bridge_link;
   for (const MachineId machine : reached_members.ToVector()) {
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
-      if (record.IsLive(link)) neighbors.Insert(topology.GetEndpoint(link).machine);
+      const MachineId neighbor = topology.GetEndpoint(link).machine;
+      if (!record.IsLive(link) || component.Contains(neighbor)) continue;
+      if (bridge_link && topology.GetEndpoint(*bridge_link).machine != neighbor)
+        return std::nullopt;
+      bridge_link = link;
     }
   }
-  return (neighbors - component).GetCount() == 1;
+  return bridge_link;
 }
 
 }  // namespace hulmesh

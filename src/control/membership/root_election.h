@@ -19,10 +19,12 @@ namespace hulmesh {
 [[nodiscard]] bool HasQuorum(const MachineSet& component, const MachineSet& members,
                              int machine_count);
 
-// True if one machine connected `component` to the other members of `record`, and `component` has
-// half of the members without that machine. If that machine is alive, its side has a quorum and
-// records an epoch at once, so `component` may take over only when that has not happened.
-[[nodiscard]] bool IsHalfBehindBridge(const Topology& topology, const EpochRecord& record,
-                                      const MachineSet& component);
+// Returns a link to the one machine that connected `component` to the other members of `record`, if
+// `component` has half of the members without that machine. If that machine is alive, its side has
+// a quorum and records an epoch at once, so `component` may take over only when that has not
+// happened.
+[[nodiscard]] std::optional<LinkId> FindBridgeLink(const Topology& topology,
+                                                   const EpochRecord& record,
+                                                   const MachineSet& component);
 
 }  // namespace hulmesh

@@ -186,23 +186,46 @@ TEST_F(FlappingTest, MachineThatRestartsBeforeItsEvictionStopsCausingEpochs) {
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
-TEST_F(FlappingTest, MachineBehindOneInCrashLoopReturnsWhenThatIsStable) {
+TEST_F(FlappingTest, MachineInCrashLoopStaysAMemberIfItIsTheOnlyPathToAnother) {
   machines[0]->facts.has_step_in_flight = true;
   CutLink(kLink);
+  for (int restart_count = 1; restart_count <= 8; ++restart_count) {
+    RestartMachineImmediately(4, 1);
+    EXPECT_EQ(GetRecord().GetMembers().GetCount(), 5) << "restart_count=" << restart_count;
+  }
+}
+
+TEST_F(FlappingTest, MachineOnProbationJoinsIfItBecomesTheOnlyPathToAMember) {
+  machines[0]->facts.has_step_in_flight = true;
   RestartMachineImmediately(4, 3);
-  const Epoch epoch = GetRecord().epoch;
-  RestartMachineImmediately(4, 5);
-  EXPECT_EQ(GetRecord().epoch, epoch);
-  EXPECT_EQ(GetRecord().GetMembers(), MachineSet::MakeFull(3));
-  RunFor(2s);
+  ASSERT_EQ(GetRecord().GetMembers(), MachineSet::MakeFull(4));
+  CutLink(kLink);
+  RunFor(100ms);
   EXPECT_EQ(GetRecord().GetMembers().GetCount(), 5);
 }
 
-TEST_F(FlappingTest, LargerSideOfAMachineInCrashLoopGetsTheRoot) {
+TEST_F(FlappingTest, LargerSideOfAMachineInCrashLoopGetsTheRootAndEvictsNoMember) {
   for (const auto& machine : machines) machine->facts.has_step_in_flight = true;
   CutLink(MakeLinkId(4, 0));
-  RestartMachineImmediately(1, 5);
+  for (int restart_count = 1; restart_count <= 5; ++restart_count) {
+    RestartMachineImmediately(1, 1);
+    EXPECT_EQ(machines[2]->state.view.members.GetCount(), 5) << "restart_count=" << restart_count;
+  }
+  EXPECT_EQ(GetRecord().root, 2);
+}
+
+TEST_F(FlappingTest, LargerSideOfAFlappingBridgeCableContinues) {
+  for (const auto& machine : machines) machine->facts.has_step_in_flight = true;
+  CutLink(MakeLinkId(4, 0));
+  for (int count = 0; count < 4; ++count) {
+    CutLink(MakeLinkId(1, 0));
+    ConnectLink(MakeLinkId(1, 0));
+    RunFor(1500ms);
+  }
+  CutLink(MakeLinkId(1, 0));
+  RunFor(5s);
   EXPECT_EQ(machines[2]->state.view.members, MachineSet({{2, 3, 4}}));
+  EXPECT_TRUE(machines[2]->state.IsServing());
 }
 
 TEST_F(FlappingTest, HeldDownLinkReplacesThePathThroughAMachineInCrashLoop) {
@@ -235,6 +258,7 @@ TEST_F(FlappingTest, RootThatIsReplacedForItsOutagesStaysAMember) {
   for (int outage_count = 1; outage_count <= 5; ++outage_count) {
     ++due_step_count;
     ResetLinksOfMachine0({0, 1}, 1, 1500ms);
+    EXPECT_EQ(GetRecord().root, outage_count < 3 ? 0 : 1);
     EXPECT_TRUE(machines[0]->state.IsServing());
     EXPECT_EQ(machines[0]->state.registry.decided_step_count, outage_count);
   }

@@ -90,9 +90,21 @@ bool Leadership::HasQuorum(const MachineSet& component) const {
 }
 
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {
-  if (HasQuorum(component)) return candidacy_time_;
-  if (IsHalfBehindBridge(state_.config.topology, state_.record, component))
-    return std::max(candidacy_time_, last_change_time_ + kMaxEpochDelay);
+  // A restarted bridge connects to one half before the other, and that gives neither a quorum.
+  MachineSet survivors;
+  for (const MachineId machine : component.ToVector()) {
+    if (state_.link_states.IsMember(state_.record, machine)) survivors.Insert(machine);
+  }
+  const auto link = FindBridgeLink(state_.config.topology, state_.record, survivors);
+  const bool lacks_member = !(state_.view.members - component).IsEmpty();
+  if (HasQuorum(link && lacks_member ? survivors : component)) return candidacy_time_;
+  if (link) {
+    // A bridge that keeps failing would renew the wait for ever. Its probation has already moved
+    // the root to the larger side, if there is one.
+    const bool is_wait_renewed = state_.IsRoot() && state_.link_states.IsOnProbation(*link);
+    return std::max(candidacy_time_,
+                    (is_wait_renewed ? last_commit_time_ : last_change_time_) + kMaxEpochDelay);
+  }
   // A larger live side records its epoch sooner, and that evicts this machine.
   if (!state_.is_member || component != read_component_) return kNever;
   const int member_count = state_.view.members.GetCount();
@@ -221,6 +233,7 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
     StartRead();
   } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
     scheduler_->HandleCommit(now_);
+    last_commit_time_ = now_;
     commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
                               now_ - store_call_.GetStartTime());
   }
@@ -251,7 +264,7 @@ void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
 void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   if (scheduler_->IsEpochDue(facts.has_step_in_flight, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
-    if (HasQuorum(component)) return ProposeEpoch(component);
+    if (now_ >= GetTakeoverTime(component)) return ProposeEpoch(component);
     host_.Log(LogLevel::kWarning,
               fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
                           state_.view.members.GetCount()));
@@ -279,7 +292,11 @@ MachineSet Leadership::SelectMembers(const MachineSet& component) const {
     return component;
   }
   const MachineSet members = state_.link_states.FindAdmissibleComponent(state_.record);
-  return members.GetCount() > 1 ? members : component;  // A step needs two members.
+  // It keeps new processes out, but never at the price of a member. And a step needs two.
+  const bool omits_member = std::ranges::any_of(
+      (component - members).ToVector(),
+      [&](MachineId id) { return state_.link_states.IsMember(state_.record, id); });
+  return omits_member || members.GetCount() == 1 ? component : members;
 }
 
 void Leadership::ProposeEpoch(const MachineSet& component) {

@@ -793,6 +793,24 @@ TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
   EXPECT_GE(std::ranges::min(commit_counts), 10);
 }
 
+// NW230: the machines behind the restarted one had been evicted, although their links were up
+// again.
+TEST_P(FaultScenarioTest, EvictsNoHealthyMachineWhileStepsCommitThroughOneInACrashLoop) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.config.topology = MakeTopology("mesh:7x1x1");
+  AddJob(setup, {{0, 1, 2, 4, 5, 6}}, {.max_think_time = 400ms});
+  StartRun(std::move(setup));
+  const std::size_t epoch_count = run_->checker.history.GetEpochs().size();
+  const int commit_count = CountCommitsDuringFaults(*run_, [&] {
+    GetCluster().KillMachine(3);
+    scheduler_.RunFor(100ms);
+    GetCluster().StartMachine(3);
+    scheduler_.RunFor(900ms);
+  });
+  EXPECT_GE(commit_count, 40);
+  EXPECT_EQ(run_->checker.history.GetMemberBounds(epoch_count).certain.GetCount(), kMachineCount);
+}
+
 TEST(CrashLoopTest, CommitsStepsWhileTwoMachinesAreInAlternatingCrashLoops) {
   Scheduler scheduler(0, nullptr);
   const RandomSetup setup = MakeLongRoundTripSetup("3x3x1");
