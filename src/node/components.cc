@@ -64,7 +64,8 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
                     [this, count = options.max_inline_batch_bytes / config.GetResultRowBytes()] {
                       return environment.IsPolling() ? 0 : count;
                     }),
-           *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now}),
+           *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now,
+           options.min_overlapped_bytes.value_or(kMinOverlappedBytes)}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()),
            std::bind_front(&HandleStepSummary, std::ref(*this)), now),

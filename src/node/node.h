@@ -80,6 +80,7 @@ struct NodeOptions {
   // thread: they would take longer to wake up than they save. Measurements:
   // journal/data-threads.md.
   std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;
+  std::optional<std::size_t> min_overlapped_bytes;  // Replaces kMinOverlappedBytes.
 };
 
 struct NodeStatus {

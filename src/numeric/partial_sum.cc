@@ -189,7 +189,7 @@ class TileReader {
     exceptions_begin_ = next_;
     if (next_ != end_ && *next_ == kExceptionMarker) [[unlikely]] {
       ByteView remainder(next_, end_);
-      exception_blocks = TileExceptions::SkipEncoded(remainder);
+      exception_blocks = TileExceptions::SkipEncoded(remainder, element_count);
       next_ = remainder.data();
     }
     exceptions_end_ = next_;

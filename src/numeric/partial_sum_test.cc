@@ -266,6 +266,8 @@ TEST_P(PartialSumTest, RejectsInvalidHeadersAndExceptions) {
   EXPECT_EQ(round_bytes({0, 16, 1, 0, 127, 0}), (Bf16Row{0, kInfinity}));
   EXPECT_THROW(round_bytes({37, 0}), CorruptData);                             // Top exponent.
   EXPECT_THROW(round_bytes({127, 2, 0, 0}), CorruptData);                      // Width.
+  EXPECT_THROW(round_bytes({0, 32, 1, 0, 127, 0}), CorruptData);               // Row.
+  EXPECT_THROW(round_bytes({0, 1, 1, 0, 127, 0}), CorruptData);                // Block.
   EXPECT_THROW(round_bytes({0, 16, 1, 0, 0, 16, 1, 0, 127, 0}), CorruptData);  // Cell order.
   EXPECT_THROW(round_bytes({0, 16, 4, 0, 127, 0}), CorruptData);               // Flags.
   EXPECT_THROW(round_bytes({0, 16, 40, 1, 1, 127, 0}), CorruptData);           // Byte offset.

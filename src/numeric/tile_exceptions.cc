@@ -5,13 +5,17 @@
 
 namespace hulmesh {
 
-unsigned TileExceptions::SkipEncoded(ByteView& encoded) {
+unsigned TileExceptions::SkipEncoded(ByteView& encoded, int element_count) {
   unsigned block_mask = 0;
   for (int previous_cell = -1; !encoded.empty() && encoded[0] == kExceptionMarker;) {
     Reader reader(encoded.subspan(1));
     const int cell = reader.Take<std::uint8_t>();
     Require<CorruptData>(cell > previous_cell, "partial sum has exception cell={} after cell={}",
                          cell, previous_cell);
+    Require<CorruptData>(
+        cell % kTileBlockCount * kBlockSize + cell / kTileBlockCount < element_count,
+        "partial sum has exception cell={} outside a tile with element_count={}", cell,
+        element_count);
     static_cast<void>(ExactValue::Decode(reader));
     encoded = reader.GetRemainingBytes();
     block_mask |= 1U << (cell % kTileBlockCount);

@@ -13,7 +13,7 @@ class TileExceptions {
  public:
   // Validates and removes the exceptions at the start of an encoded tile, and returns the mask of
   // their blocks. Throws CorruptData.
-  [[nodiscard]] static unsigned SkipEncoded(ByteView& encoded);
+  [[nodiscard]] static unsigned SkipEncoded(ByteView& encoded, int element_count);
 
   TileExceptions(unsigned block_mask, const BlockValues& unit_exponents)
       : block_mask_(block_mask), unit_exponents_(unit_exponents) {}

@@ -69,7 +69,8 @@ STAGES: dict[str, dict[str, str]] = {
         "threads_jobs": f"{THREAD_FLAGS} {STREAMING_FLAGS} --clients 3 --workers 4 "
         f"--kinds {JOB_KINDS}",
         "threads_hosts": f"{THREAD_FLAGS} --hosts 3 {STREAMING_FLAGS} --workers 1 --model-id model "
-        f"--window 4 --pipelined --kinds {MACHINE_FAULTS} {PROCESS_FAULTS} cut_link split",
+        f"--window 4 --pipelined --kinds {MACHINE_FAULTS} {PROCESS_FAULTS} cut_link slow_link "
+        "split",
     },
     "hosts": {
         "one_host": "--torus 3x2x2 --clients 2 --window 4 --pipelined "

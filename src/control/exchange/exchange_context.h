@@ -9,6 +9,9 @@
 
 namespace hulmesh {
 
+// A shorter rest of a batch arrives within a round of the event loop, so its source waits for it.
+inline constexpr std::size_t kMinOverlappedBytes = 1 << 20;
+
 // The node's components that the parts of an Exchange use. The references must outlive it.
 struct ExchangeContext {
   const ClusterConfig& config;
@@ -20,6 +23,7 @@ struct ExchangeContext {
   // Sends encoded client messages. Ignored if the connection is 0 or closed.
   std::function<void(ConnectionId, ByteView)> send_to_client;
   const Time& now;
+  std::size_t min_overlapped_bytes = kMinOverlappedBytes;
 
   std::vector<CallId> changed_calls;  // Whose SourceState may have changed; may have duplicates.
 };

@@ -167,7 +167,8 @@ Failure SourceTracker::DescribeWorkerConflict(const UnavailableSlots& answer) co
 
 bool SourceTracker::NeedsPoll() const {
   if (IsIdle()) return false;
-  return IsStoring() ? !round_epoch_ || AreTokensFinished() : batch_->HasFirstRows();
+  return IsStoring() ? !round_epoch_ || AreTokensFinished()
+                     : batch_->HasFirstRows(context_.min_overlapped_bytes);
 }
 
 void SourceTracker::Poll() {

@@ -7,8 +7,6 @@
 namespace hulmesh {
 namespace {
 
-// A shorter rest of a batch arrives within a round of the event loop.
-constexpr std::size_t kMinOverlappedBytes = 1 << 20;
 // A row arrives about this many times faster than its token is exchanged.
 constexpr std::size_t kMaxRowsPerFirstRow = 12;
 
@@ -70,9 +68,9 @@ std::optional<Failure> SourceBatch::AllocateRows() {
   return std::nullopt;
 }
 
-bool SourceBatch::HasFirstRows() const {
+bool SourceBatch::HasFirstRows(std::size_t min_overlapped_bytes) const {
   const std::size_t missing_count = submit_.token_count - row_count_;
-  return missing_count == 0 || (missing_count * row_bytes_ >= kMinOverlappedBytes &&
+  return missing_count == 0 || (missing_count * row_bytes_ >= min_overlapped_bytes &&
                                 row_count_ * kMaxRowsPerFirstRow >= missing_count);
 }
 

@@ -33,8 +33,8 @@ class SourceBatch {
   [[nodiscard]] std::uint32_t GetRowCount() const { return row_count_; }
   [[nodiscard]] bool HasAllRows() const { return row_count_ == submit_.token_count; }
   // Returns whether sending should begin. The first rows of a large batch keep the links busy until
-  // the others have arrived.
-  [[nodiscard]] bool HasFirstRows() const;
+  // the others have arrived, if those have at least `min_overlapped_bytes`.
+  [[nodiscard]] bool HasFirstRows(std::size_t min_overlapped_bytes) const;
 
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::size_t token_index) const {
     return std::span(submit_.expert_ids).subspan(token_index * top_k_, top_k_);

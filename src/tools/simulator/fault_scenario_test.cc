@@ -793,8 +793,7 @@ TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
   EXPECT_GE(std::ranges::min(commit_counts), 10);
 }
 
-// NW230: the machines behind the restarted one had been evicted, although their links were up
-// again.
+// NW230: each restart splits the line into two halves for a moment.
 TEST_P(FaultScenarioTest, EvictsNoHealthyMachineWhileStepsCommitThroughOneInACrashLoop) {
   RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
   setup.config.topology = MakeTopology("mesh:7x1x1");

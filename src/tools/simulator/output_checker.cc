@@ -183,7 +183,8 @@ void OutputChecker::CheckRefusal(const Token& token, SlotMask refused_slots) {
   if ((refused_slots & ~refusable_slots) == 0) return;
   const std::string violation =
       fmt::format("P3: needless refusal: {} refused_slots={:#b}", token.Describe(), refused_slots);
-  if ((refused_slots & ~(refusable_slots | stale_slots)) == 0)
+  if (call.client->GetOptions().is_durable &&
+      (refused_slots & ~(refusable_slots | stale_slots)) == 0)
     return ForbidCommit(token, violation);
   const RecordedStep* step = history_.FindStep(call.id.value());
   if (!call.description.is_two_call || (step != nullptr && step->outcome.IsCommitted())) {

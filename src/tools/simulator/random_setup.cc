@@ -18,7 +18,10 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape, Focus f
   config.expert_count = config.top_k + static_cast<int>(scheduler.DrawIndex(2UL * machine_count));
   config.hidden_size = scheduler.DrawChoice<int>({1, 8, 16, 33, 160});
   config.layer_count = scheduler.DrawChoice<int>({1, 1, 1, 3});
-  config.dispatch_dtype = scheduler.DrawBool(0.5) ? DispatchDtype::kBf16 : DispatchDtype::kFp8;
+  config.dispatch_dtype =
+      DispatchDtype(scheduler.DrawIndex(static_cast<std::size_t>(DispatchDtype::kLast) + 1));
+  while (!GetRowLayout(config.dispatch_dtype).SupportsSize(config.hidden_size))
+    ++config.hidden_size;
   config.link_bytes_per_second = scheduler.DrawChoice<double>({0, 10e6 / 8, 100e6 / 8});
   if (scheduler.DrawBool(0.25)) {
     config.policy =
@@ -54,6 +57,11 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
                             .split_probability = scheduler.DrawChoice<double>({0, 0.05}),
                             .commit_latency = scheduler.DrawLogUniform(500us, 20ms),
                             .max_sync_delay = scheduler.DrawLogUniform(10us, 30ms)};
+  if (scheduler.DrawBool(0.3)) {
+    // Each batch of several tokens starts before its last rows, as a large one does.
+    options.min_overlapped_bytes = options.rows_message_bytes = 0;
+    options.max_rows_delay = scheduler.DrawLogUniform(100us, 50ms);
+  }
   if (focus == Focus::kStorage || scheduler.DrawBool(0.5)) {
     options.log_limits = kSmallLogLimits;
     if (focus == Focus::kStorage && scheduler.DrawBool(0.7)) {
@@ -164,8 +172,8 @@ void AddRebalancer(Scheduler& scheduler, RandomSetup& setup) {
 
 std::string RandomSetup::Describe() const {
   std::string text = fmt::format(
-      "{}, focus={} torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} "
-      "window={} "
+      "{}, focus={} torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} dtype={} "
+      "early_starts={} layers={} window={} "
       "copies={} retain={} fsync={} data_threads={} max_tokens={} model_ids={} "
       "unbounded_timeouts={} "
       "caller_faults={} rebalance_slots={}",
@@ -173,10 +181,12 @@ std::string RandomSetup::Describe() const {
       std::array{"none", "jobs", "workers", "storage"}[static_cast<int>(focus)],
       config.topology.GetName(), FormatPolicy(config.policy),
       FormatLinkRate(config.link_bytes_per_second), config.expert_count,
-      FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size, config.layer_count,
-      config.GetWindow(), config.copy_count, config.GetRetainedStepCount(/*is_job_live=*/true),
-      config.fsync, config.data_thread_count, max_token_count, has_model_ids,
-      has_unbounded_timeouts, caller_fault_probability, config.rebalance_slot_count);
+      FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size,
+      FormatDispatchDtype(config.dispatch_dtype), options.min_overlapped_bytes.has_value(),
+      config.layer_count, config.GetWindow(), config.copy_count,
+      config.GetRetainedStepCount(/*is_job_live=*/true), config.fsync, config.data_thread_count,
+      max_token_count, has_model_ids, has_unbounded_timeouts, caller_fault_probability,
+      config.rebalance_slot_count);
   for (std::size_t group = 0; group < groups.size(); ++group) {
     text += groups[group].is_durable ? ", group" : ", non-durable group";
     for (const ProcessSetup& process : processes) {

@@ -9,7 +9,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kRowsMessageBytes = 64 << 10;
 constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
 
 SessionOptions CompleteOptions(SessionOptions options, const ClusterConfig& config) {
@@ -237,11 +236,16 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   submit.weights = data.input.weights;
   SendMessage(rank_index, EncodeClientMessage(submit));
   const std::size_t row_bytes = cluster_.GetConfig().GetDispatchRowBytes();
-  const std::size_t message_bytes = std::max(kRowsMessageBytes / row_bytes, 1UL) * row_bytes;
+  const SimulationOptions& simulation = cluster_.GetOptions();
+  const std::size_t message_bytes =
+      std::max(simulation.rows_message_bytes / row_bytes, 1UL) * row_bytes;
   for (ByteView rows = data.input.rows; !rows.empty();) {
     const std::size_t size = std::min(rows.size(), message_bytes);
     SendMessage(rank_index, EncodeClientMessage(TokenRows{submit.index, rows.first(size)}));
     rows = rows.subspan(size);
+    if (rows.empty() || !connections_[rank_index].socket) break;
+    connections_[rank_index].socket->to_node.ReserveArrivalTime(
+        scheduler_.GetTime() + scheduler_.DrawDuration(simulation.max_rows_delay));
   }
   if (data.expected_row_count > 0) return;
   AddInput([this, call, rank_index] {

@@ -27,7 +27,10 @@ struct SimulationOptions {
   LogLimits log_limits;
   // Of a batch between a node and one of its planes, and in addition of a plane's frame.
   Duration max_shard_delay{};
-  std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;  // As in NodeOptions.
+  std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;  // These two are as in NodeOptions.
+  std::optional<std::size_t> min_overlapped_bytes;
+  std::size_t rows_message_bytes = 64 << 10;  // Of a client. A message has at least one row.
+  Duration max_rows_delay{};                  // Before each further message of a batch.
 };
 
 // A moment in the work of one machine at which a fault can be injected.

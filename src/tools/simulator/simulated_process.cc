@@ -53,7 +53,8 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
              .log_limits = cluster.GetOptions().log_limits,
-             .max_inline_batch_bytes = cluster.GetOptions().max_inline_batch_bytes},
+             .max_inline_batch_bytes = cluster.GetOptions().max_inline_batch_bytes,
+             .min_overlapped_bytes = cluster.GetOptions().min_overlapped_bytes},
             *this, disk, scheduler_.GetTime()) {
   for (int index = 0; index < cluster.GetConfig().GetPlaneCount(); ++index) {
     planes_.emplace_back(cluster.GetConfig(), machine, index, node_, scheduler_,
