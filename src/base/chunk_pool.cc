@@ -35,6 +35,11 @@ bool& PrefersHugePages() {
   return prefers_huge_pages;
 }
 
+bool& AllowsHugePages() {
+  static bool allows_huge_pages = true;
+  return allows_huge_pages;
+}
+
 struct SharedPools {
   std::mutex mutex;
   std::vector<SharedChunkPool*> pools;
@@ -111,11 +116,11 @@ ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
 
 ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size, bool is_shared)
     : chunk_bytes_(std::max<std::size_t>(chunk_bytes, sysconf(_SC_PAGESIZE))),
-      page_size_(page_size),
+      page_size_(AllowsHugePages() ? page_size : PageSize::kNormal),
       is_shared_(is_shared),
       region_chunk_count_(kRegionBytes / chunk_bytes_) {
   if (!is_shared) GetThreadPools().push_back(this);
-  if (page_size != PageSize::kContiguous) return;
+  if (page_size_ != PageSize::kContiguous) return;
   for (std::size_t index = kFirstContiguousBytes / chunk_bytes_; index < region_chunk_count_;
        ++index) {
     chunk_indexes_.ReserveIndex(index);
@@ -141,7 +146,9 @@ ChunkReference ChunkPool::AllocateChunk() {
   return ChunkReference(&chunk);
 }
 
-void ChunkPool::PreferHugePagesOnThisThread() { PrefersHugePages() = true; }
+void ChunkPool::PreferHugePagesOnThisThread() { PrefersHugePages() = AllowsHugePages(); }
+
+void ChunkPool::DisableHugePages() { AllowsHugePages() = false; }
 
 void ChunkPool::ReleaseUnusedMemory() {
   for (ChunkPool* pool : GetThreadPools()) {

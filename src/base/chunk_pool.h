@@ -74,6 +74,8 @@ class ChunkPool {
   // Makes all regions that this thread maps from now on huge pages. That suits a thread that moves
   // megabytes in each step, since it saves 511 of 512 page faults.
   static void PreferHugePagesOnThisThread();
+  // Makes all pools that are created later use normal pages. Requires a single thread.
+  static void DisableHugePages();
   // Returns to the kernel what this thread's pools have not used since the previous call.
   static void ReleaseUnusedMemory();
 

@@ -24,6 +24,8 @@ int RunNode(const NodeArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   Require(arguments.machine || arguments.forks_local_machines, "--machine is required");
   CpuContention& contention = CpuContention::CreateShared();
+  std::optional<ClusterConfig> config;  // Forked nodes share its pages.
+  if (arguments.forks_local_machines) config = LoadClusterConfig(state_directory);
   const std::optional<MachineId> machine =
       arguments.forks_local_machines ? ForkLocalNodes(state_directory) : arguments.machine;
   if (!machine) return 0;
@@ -38,7 +40,8 @@ int RunNode(const NodeArguments& arguments) {
   // A write past the file size limit must end in an error message, and not in a signal.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   try {
-    RunDaemon(state_directory, *machine, contention);
+    if (!config) config = LoadClusterConfig(state_directory);
+    RunDaemon(state_directory, *config, *machine, contention);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
   }

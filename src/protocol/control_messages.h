@@ -66,9 +66,10 @@ struct LinkState {
   std::vector<Epoch> loss_epochs;
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
-  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
-                 has_unresponsive_worker, has_worker_callback, silent_ports, suspected_ports,
-                 held_down_ports, probation_ports, unresponsive_ports, sessions, capacities,
+  // LinkStateDatabase relies on the order of the first four.
+  HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
+                 has_busy_worker, has_unresponsive_worker, has_worker_callback, silent_ports,
+                 suspected_ports, held_down_ports, probation_ports, unresponsive_ports, capacities,
                  forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/chunk_pool.h"
 #include "base/parallel.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
@@ -53,6 +54,10 @@ std::vector<PollingLayout> SelectPollingLayouts(const ClusterConfig& config,
                             config.GetPlaneCount() + 2);
 }
 
+// On a host with more nodes, their huge pages would be gigabytes that small batches never use, and
+// a quarter of the start's CPU time. Measurements: journal/scale-4096.md.
+constexpr std::size_t kMaxHugePageNodeCount = 1024;
+
 // A write to another host costs about as much as the local writes of this many nodes.
 constexpr int kTcpNodesPerCpu = 4;
 
@@ -65,10 +70,11 @@ bool IsShortOfCpus(const ClusterConfig& config, const Deployment& deployment) {
 // Connects a Node to sockets, files, etcd and the clock, on one thread, and to its data threads.
 class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
-  Daemon(const StateDirectory& state_directory, MachineId machine, CpuContention& contention)
+  Daemon(const StateDirectory& state_directory, const ClusterConfig& config, MachineId machine,
+         CpuContention& contention)
       : state_directory_(state_directory),
         contention_(contention),
-        config_(LoadClusterConfig(state_directory)),
+        config_(config),
         deployment_(LoadDeployment(state_directory)),
         options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
         links_(state_directory_, config_, deployment_, machine, node_),
@@ -312,7 +318,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   MemoryTrimmer trimmer_;  // First, because other members start threads.
   const StateDirectory state_directory_;
   CpuContention& contention_;
-  const ClusterConfig config_;
+  const ClusterConfig& config_;
   const Deployment deployment_;
   const NodeOptions options_;
   DeploymentWatcher watcher_{state_directory_, config_, deployment_, options_.machine};
@@ -338,13 +344,15 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
 }  // namespace
 
-void RunDaemon(const StateDirectory& state_directory, MachineId machine,
-               CpuContention& contention) {
+void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& config,
+               MachineId machine, CpuContention& contention) {
   SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   ReserveDescriptorTable();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  Daemon daemon(state_directory, machine, contention);
+  if (LoadDeployment(state_directory).GetLocalMachines(config).size() > kMaxHugePageNodeCount)
+    ChunkPool::DisableHugePages();
+  Daemon daemon(state_directory, config, machine, contention);
   try {
     while (true) daemon.RunRound();
   } catch (const std::exception& error) {

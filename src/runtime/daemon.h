@@ -11,6 +11,7 @@ inline constexpr int kDaemonDescriptorCount = 1024;
 // Runs one machine of the cluster in `state_directory`, and logs to stderr. It has no shutdown
 // procedure, since a crash loses nothing: any signal may end it. Throws if it cannot start. If the
 // machine must stop, it logs the reason before it closes any link, and returns.
-void RunDaemon(const StateDirectory& state_directory, MachineId machine, CpuContention& contention);
+void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& config,
+               MachineId machine, CpuContention& contention);
 
 }  // namespace hulmesh

@@ -1,28 +1,68 @@
 #include "control/membership/link_state_database.h"
 
-#include <bit>
-#include <map>
 #include <utility>
 
 #include "base/hash.h"
+#include "base/shared_value.h"
 
 namespace hulmesh {
+
+namespace {
+
+LinkState MakeUnknownState(MachineId machine) {
+  LinkState state{.machine = machine};
+  state.capacities.fill(1);
+  return state;
+}
+
+// Removes the fields that affect only tokens.
+LinkState SelectLinkFields(LinkState state) {
+  state.host.generation = 0;
+  state.has_available_worker = state.has_busy_worker = state.has_unresponsive_worker = false;
+  state.unresponsive_ports = 0;
+  state.compute_load = {};
+  state.loss_epochs.clear();
+  return state;
+}
+
+}  // namespace
 
 LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
                                      std::uint64_t incarnation)
     : topology_(topology),
       machine_(machine),
-      states_(topology.GetMachineCount()),
-      live_ports_(states_.size()),
-      host_addresses_(states_.size()) {
-  for (LinkState& state : states_) state.capacities.fill(1);
-  states_[machine].machine = machine;
+      states_(topology.GetMachineCount(), MakeEntry(MakeUnknownState(machine))),
+      live_ports_(states_.size()) {
   states_[machine].incarnation = incarnation;
   states_[machine].version = 1;
 }
 
+LinkStateDatabase::Entry LinkStateDatabase::MakeEntry(LinkState state) {
+  state.machine = 0;
+  Entry entry{std::exchange(state.incarnation, 0), std::exchange(state.version, 0),
+              std::exchange(state.sessions, {})};
+  entry.details = FindOrShareValue<Details>(
+      [&](const Details& details) { return details.state == state; },
+      [&] {
+        Bytes fields = Encode(state);
+        fields.erase(fields.begin(), fields.begin() + std::ssize(Encode(state.machine, entry)));
+        return Details{state, std::move(fields)};
+      });
+  return entry;
+}
+
+LinkState LinkStateDatabase::GetState(MachineId machine) const {
+  const Entry& entry = states_[machine];
+  LinkState state = entry.details->state;
+  state.machine = machine;
+  state.incarnation = entry.incarnation;
+  state.version = entry.version;
+  state.sessions = entry.sessions;
+  return state;
+}
+
 bool LinkStateDatabase::SetLocalState(LinkState state) {
-  const LinkState& current = states_[machine_];
+  const LinkState current = GetState(machine_);
   state.machine = current.machine;
   state.incarnation = current.incarnation;
   state.version = current.version;
@@ -40,24 +80,21 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
 void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
   host_addresses_ = std::move(addresses);
   for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
-    LinkState& state = states_[machine];
+    LinkState state = GetState(machine);
     HostAddress host = host_addresses_.at(machine);
     if (machine == machine_) {
       host.generation = std::max(host.generation, state.host.generation);
       if (std::exchange(state.host, host) == host) continue;
       ++state.version;
-      UpdateLiveLinks(machine);
-      MarkUpdated(machine, std::nullopt);
+      ReplaceState(state, std::nullopt);
     } else if (state.version != 0 && state.host.IsReplacedBy(host)) {
-      state = {.capacities = state.capacities};
-      UpdateLiveLinks(machine);
-      ++link_change_count_;
+      ReplaceState({.machine = machine, .capacities = state.capacities}, std::nullopt);
     }
   }
 }
 
 void LinkStateDatabase::FenceHost(const HostAddress& host) {
-  if (host.host_index == states_[machine_].host.host_index ||
+  if (host.host_index == GetDetails(machine_).host.host_index ||
       std::ranges::count(fenced_hosts_, host) != 0)
     return;
   fenced_hosts_.push_back(host);
@@ -66,7 +103,7 @@ void LinkStateDatabase::FenceHost(const HostAddress& host) {
 }
 
 bool LinkStateDatabase::IsFenced(MachineId machine) const {
-  return !fenced_hosts_.empty() && std::ranges::count(fenced_hosts_, states_[machine].host) != 0;
+  return !fenced_hosts_.empty() && std::ranges::count(fenced_hosts_, GetDetails(machine).host) != 0;
 }
 
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
@@ -76,19 +113,20 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   Require<CorruptData>(state.machine < states_.size() && has_valid_capacities &&
                            (state.loss_epochs.empty() || state.loss_epochs.size() == kPortCount),
                        "link state of machine={} is malformed", state.machine);
-  LinkState& current = states_[state.machine];
-  if (state.host.IsReplacedBy(host_addresses_[state.machine]) ||
-      std::tie(state.host.generation, state.version, state.incarnation) <=
-          std::tie(current.host.generation, current.version, current.incarnation)) {
+  const Entry& current = states_[state.machine];
+  const HostAddress& current_host = GetDetails(state.machine).host;
+  if (std::tie(state.host.generation, state.version, state.incarnation) <=
+          std::tie(current_host.generation, current.version, current.incarnation) ||
+      state.host.IsReplacedBy(GetHostAddress(state.machine))) {
     return false;
   }
   if (state.machine == machine_) {
-    if (current.host.IsReplacedBy(state.host)) return false;
+    if (current_host.IsReplacedBy(state.host)) return false;
     // An earlier incarnation's state is still in circulation, and must be superseded.
-    current.host.generation = state.host.generation;
-    current.version = state.version + 1;
-    UpdateLiveLinks(machine_);
-    MarkUpdated(machine_, std::nullopt);
+    LinkState local = GetState(machine_);
+    local.host.generation = state.host.generation;
+    local.version = state.version + 1;
+    ReplaceState(local, std::nullopt);
   } else {
     ReplaceState(state, port);
   }
@@ -102,7 +140,7 @@ void LinkStateDatabase::UpdateLiveLinks(MachineId machine) {
     for (const LinkId end : {link, topology_.GetReverseLink(link)})
       live_ports_[GetSender(end)] ^= 1U << GetPort(end);
   }
-  if ((states_[machine].suspected_ports | states_[machine].probation_ports) != 0) {
+  if ((GetDetails(machine).suspected_ports | GetDetails(machine).probation_ports) != 0) {
     unreliable_machines_.Insert(machine);
   } else {
     unreliable_machines_.Erase(machine);
@@ -112,7 +150,7 @@ void LinkStateDatabase::UpdateLiveLinks(MachineId machine) {
 void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
   for (const HostAddress& host : state.fenced_hosts) FenceHost(host);
   const bool was_fenced = IsFenced(state.machine);
-  LinkState previous = std::exchange(states_[state.machine], state);
+  const Entry previous = std::exchange(states_[state.machine], MakeEntry(state));
   UpdateLiveLinks(state.machine);
   for (Port port = 0; port < kPortCount; ++port) {
     const Endpoint neighbor = topology_.GetEndpoint(MakeLinkId(machine_, port));
@@ -121,27 +159,20 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
     const std::uint32_t session = previous.sessions[neighbor.port];
     if (session != 0 && session != state.sessions[neighbor.port]) closed_sessions_[port] = session;
   }
-  previous.version = state.version;
-  previous.host.generation = state.host.generation;
-  previous.has_available_worker = state.has_available_worker;
-  previous.has_busy_worker = state.has_busy_worker;
-  previous.compute_load = state.compute_load;
-  previous.loss_epochs = state.loss_epochs;
-  unresponsive_count_ +=
-      std::popcount<unsigned>(state.unresponsive_ports & ~previous.unresponsive_ports);
-  unresponsive_count_ += state.has_unresponsive_worker && !previous.has_unresponsive_worker ? 1 : 0;
-  previous.unresponsive_ports = state.unresponsive_ports;
-  previous.has_unresponsive_worker = state.has_unresponsive_worker;
-  if (previous != state || was_fenced != IsFenced(state.machine)) ++link_change_count_;
-  MarkUpdated(state.machine, source_port);
-}
-
-void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
+  const LinkState& details = GetDetails(state.machine);
+  const bool has_same_details = &previous.details->state == &details;
+  if (!has_same_details) ++view_change_count_;
+  if (previous.incarnation != state.incarnation || previous.sessions != state.sessions ||
+      was_fenced != IsFenced(state.machine) ||
+      (!has_same_details &&
+       SelectLinkFields(previous.details->state) != SelectLinkFields(details))) {
+    ++link_change_count_;
+  }
   for (Port port = 0; port < kPortCount; ++port) {
     if (port == source_port) {
-      updated_machines_[port].Erase(machine);
+      updated_machines_[port].Erase(state.machine);
     } else {
-      updated_machines_[port].Insert(machine);
+      updated_machines_[port].Insert(state.machine);
     }
   }
 }
@@ -149,10 +180,12 @@ void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> sourc
 std::vector<std::uint64_t> LinkStateDatabase::ComputeHashes() const {
   constexpr int kGroupSize = LinkStateDigest::kMachinesPerHash;
   std::vector<std::uint64_t> hashes((states_.size() + kGroupSize - 1) / kGroupSize);
-  for (const LinkState& state : states_) {
-    if (state.version == 0) continue;
-    std::uint64_t& hash = hashes[state.machine / kGroupSize];
-    for (const std::uint64_t value : {state.incarnation, state.version, state.host.generation})
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const Entry& entry = states_[machine];
+    if (entry.version == 0) continue;
+    std::uint64_t& hash = hashes[machine / kGroupSize];
+    for (const std::uint64_t value :
+         {entry.incarnation, entry.version, GetDetails(machine).host.generation})
       hash = MixBits(hash ^ value);
   }
   return hashes;
@@ -176,7 +209,11 @@ void LinkStateDatabase::SendUpdates(Port port, const std::function<void(ByteView
   for (const MachineId machine : std::exchange(updated_machines_[port], {}).ToVector()) {
     if (states_[machine].version == 0) continue;
     if (message.empty()) Writer(message).Write(ControlMessageType::kLinkStates);
-    Writer(message).Write(states_[machine]);
+    const Entry& entry = states_[machine];
+    Writer(message).Write(machine);
+    Writer(message).Write(entry);
+    message.insert(message.end(), entry.details->encoded_fields.begin(),
+                   entry.details->encoded_fields.end());
     if (message.size() < kMinFullMessageBytes) continue;
     send_message(message);
     message.clear();
@@ -188,7 +225,7 @@ MachineSet LinkStateDatabase::SelectMachines(const MachineSet& machines,
                                              bool LinkState::*flag) const {
   MachineSet selected;
   for (const MachineId machine : machines.ToVector()) {
-    if (states_[machine].*flag) selected.Insert(machine);
+    if (GetDetails(machine).*flag) selected.Insert(machine);
   }
   return selected;
 }
@@ -208,23 +245,24 @@ MachineSet LinkStateDatabase::FindUnresponsiveWorkers(const MachineSet& machines
 std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {
   std::vector<ComputeLoad> loads(states_.size());
   for (const MachineId machine : machines.ToVector())
-    loads[machine] = states_[machine].compute_load;
+    loads[machine] = GetDetails(machine).compute_load;
   return loads;
 }
 
 std::vector<LinkLoss> LinkStateDatabase::ListLosses() const {
-  std::map<LinkId, Epoch> epochs;
-  for (const LinkState& state : states_) {
-    for (std::size_t port = 0; port < state.loss_epochs.size(); ++port) {
-      const LinkId link = MakeLinkId(state.machine, port);
-      if (state.loss_epochs[port] == 0 || !topology_.HasLink(link)) continue;
-      for (const LinkId direction : {link, topology_.GetReverseLink(link)})
-        epochs[direction] = std::max(epochs[direction], state.loss_epochs[port]);
-    }
+  std::vector<Epoch> epochs;  // Per LinkId, once there is a loss.
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const std::vector<Epoch>& port_epochs = GetDetails(machine).loss_epochs;
+    if (port_epochs.empty()) continue;
+    epochs.resize(topology_.GetLinkIdCount());
+    std::ranges::copy(port_epochs, epochs.begin() + MakeLinkId(machine, 0));
   }
   std::vector<LinkLoss> losses;
-  losses.reserve(epochs.size());
-  for (const auto& [link, epoch] : epochs) losses.push_back({link, epoch});
+  for (LinkId link = 0; link < epochs.size(); ++link) {
+    if (!topology_.HasLink(link)) continue;
+    const Epoch epoch = std::max(epochs[link], epochs[topology_.GetReverseLink(link)]);
+    if (epoch != 0) losses.push_back({link, epoch});
+  }
   return losses;
 }
 
@@ -237,12 +275,12 @@ std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
 }
 
 float LinkStateDatabase::GetCapacity(LinkId link) const {
-  return states_[GetSender(link)].GetUsableCapacity(GetPort(link));
+  return GetDetails(GetSender(link)).GetUsableCapacity(GetPort(link));
 }
 
 bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const {
   const auto has_flag = [&](LinkId end) {
-    return ((states_[GetSender(end)].*ports >> GetPort(end)) & 1U) != 0;
+    return ((GetDetails(GetSender(end)).*ports >> GetPort(end)) & 1U) != 0;
   };
   return has_flag(link) || has_flag(topology_.GetReverseLink(link));
 }
@@ -332,7 +370,7 @@ NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
     if (!record.IsLive(link)) continue;
     view.link_capacities[link] = GetCapacity(link);
-    if (((states_[GetSender(link)].unresponsive_ports >> GetPort(link)) & 1U) != 0)
+    if (((GetDetails(GetSender(link)).unresponsive_ports >> GetPort(link)) & 1U) != 0)
       view.unresponsive_links.push_back(link);
   }
   return view;

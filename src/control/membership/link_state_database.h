@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -17,14 +18,14 @@ class LinkStateDatabase {
   LinkStateDatabase(const Topology& topology, MachineId machine, std::uint64_t incarnation);
 
   [[nodiscard]] int GetMachineCount() const { return topology_.GetMachineCount(); }
-  [[nodiscard]] const LinkState& GetState(MachineId machine) const { return states_[machine]; }
+  [[nodiscard]] LinkState GetState(MachineId machine) const;
   // Publishes this machine's state, whose identity fields are ignored, without the sessions that
   // the neighbors have ended. Returns true if it changed.
   bool SetLocalState(LinkState state);
   // Takes the address of each machine's host, and discards the states of replaced hosts.
   void SetHostAddresses(std::vector<HostAddress> addresses);
-  [[nodiscard]] const HostAddress& GetHostAddress(MachineId machine) const {
-    return host_addresses_[machine];
+  [[nodiscard]] HostAddress GetHostAddress(MachineId machine) const {
+    return host_addresses_.empty() ? HostAddress() : host_addresses_[machine];
   }
   // Treats a machine's links as down while its state has `host`, which etcd has fenced, and floods
   // that, so that all machines select the same candidate. Only a later generation lifts a fence.
@@ -41,8 +42,8 @@ class LinkStateDatabase {
 
   // Counts the changes of the states, without those that affect only tokens.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
-  // Counts how often any machine has begun to report a link or a worker as unresponsive.
-  [[nodiscard]] std::uint64_t GetUnresponsiveCount() const { return unresponsive_count_; }
+  // Counts the changes that may affect MakeView or the lists of workers, loads and losses.
+  [[nodiscard]] std::uint64_t GetViewChangeCount() const { return view_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
@@ -61,7 +62,7 @@ class LinkStateDatabase {
   [[nodiscard]] bool HasUnreliableLink() const { return !unreliable_machines_.IsEmpty(); }
   // Returns whether the sender of `link` no longer hears the other end.
   [[nodiscard]] bool IsSuspected(LinkId link) const {
-    return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
+    return ((GetDetails(GetSender(link)).suspected_ports >> GetPort(link)) & 1U) != 0;
   }
   // Returns whether either end holds `link` down. The topology must have that link.
   [[nodiscard]] bool IsHeldDown(LinkId link) const {
@@ -93,6 +94,23 @@ class LinkStateDatabase {
   [[nodiscard]] NetworkView MakeView(const EpochRecord& record) const;
 
  private:
+  // A state without the fields of Entry and its machine. Most machines of a host have the same.
+  struct Details {
+    LinkState state;
+    Bytes encoded_fields;  // Those after `sessions`.
+  };
+  struct Entry {
+    std::uint64_t incarnation = 0;
+    std::uint64_t version = 0;
+    std::array<std::uint32_t, kPortCount> sessions{};
+    std::shared_ptr<const Details> details;
+    HULMESH_FIELDS(incarnation, version, sessions)
+  };
+
+  [[nodiscard]] static Entry MakeEntry(LinkState state);
+  [[nodiscard]] const LinkState& GetDetails(MachineId machine) const {
+    return states_[machine].details->state;
+  }
   template <typename Predicate>
   [[nodiscard]] MachineSet SearchComponent(MachineId start, Predicate is_usable) const;
   [[nodiscard]] MachineSet SelectMachines(const MachineSet& machines, bool LinkState::*flag) const;
@@ -101,20 +119,19 @@ class LinkStateDatabase {
   [[nodiscard]] float GetCapacity(LinkId link) const;
   void UpdateLiveLinks(MachineId machine);
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
-  void MarkUpdated(MachineId machine, std::optional<Port> source_port);
 
   const Topology& topology_;
   const MachineId machine_;
-  std::vector<LinkState> states_;
+  std::vector<Entry> states_;
   // Both follow from the states, which are too large for a search to visit them all.
   std::vector<std::uint8_t> live_ports_;
   MachineSet unreliable_machines_;
-  std::vector<HostAddress> host_addresses_;  // Per machine.
+  std::vector<HostAddress> host_addresses_;  // Per machine; empty on one host.
   std::vector<HostAddress> fenced_hosts_;    // From all states, without this machine's host.
   std::array<MachineSet, kPortCount> updated_machines_;
   std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;
-  std::uint64_t unresponsive_count_ = 0;
+  std::uint64_t view_change_count_ = 0;
 };
 
 }  // namespace hulmesh

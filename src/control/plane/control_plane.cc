@@ -269,7 +269,8 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
 }
 
 void ControlPlane::UpdateView() {
-  if (!state_.is_member) return;
+  const std::uint64_t change_count = state_.link_states.GetViewChangeCount();
+  if (std::exchange(view_change_count_, change_count) == change_count || !state_.is_member) return;
   NetworkView view = state_.link_states.MakeView(state_.record);
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
   MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);

@@ -112,6 +112,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   std::vector<ReceivedAdminMessage> admin_messages_;
   std::vector<DrainRequest> drain_changes_;  // That Leadership does not have yet.
   std::uint64_t link_change_count_ = 0;      // Of the link states, when Leadership was last told.
+  std::uint64_t view_change_count_ = 0;      // Of the link states, at the latest UpdateView.
   MachineSet recorded_workers_;              // The available ones, as of the latest event.
   Time worker_event_time_ = kNever;
   LogPosition placement_change_position_ = 0;

@@ -115,8 +115,8 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
 
 void Leadership::EvaluateLinkStates() {
   // The states of a starting cluster change all the time, and each search visits all machines.
-  if (state_.record.epoch == 0 && !must_check_store_ &&
-      now_ < last_search_time_ + kMaxLinkStateWait &&
+  const bool is_starting = state_.record.epoch == 0;
+  if (is_starting && now_ < last_search_time_ + kMaxLinkStateWait &&
       !HasAllLinks(state_.config.topology, state_.link_states)) {
     evaluation_time_ = last_search_time_ + kMaxLinkStateWait;
     return;
@@ -124,6 +124,11 @@ void Leadership::EvaluateLinkStates() {
   last_search_time_ = now_;
   evaluation_time_ = kNever;
   const MachineSet component = state_.link_states.FindComponent();
+  // A machine that is still finding others needs no check of etcd, and an epoch would omit them.
+  if (is_starting && component.GetCount() > max_component_size_) {
+    max_component_size_ = component.GetCount();
+    last_read_time_ = now_;
+  }
   const bool is_candidate = IsCandidate(component);
   // The successor's compare-and-swap could lose against this root's commits indefinitely.
   if (IsLeading() && !is_candidate) StopLeading();
@@ -136,9 +141,11 @@ void Leadership::EvaluateLinkStates() {
   if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
     read_time = std::max(read_time, last_change_time_ + kMaxLinkStateWait);
   }
-  // A candidate without a quorum checks whether the membership has changed.
-  read_time = std::min(read_time, last_read_time_ + (must_check_store_ ? StoreCall::kRetryInterval
-                                                                       : StoreCall::kTimeout));
+  // A candidate without a quorum checks whether the membership has changed. Starting machines are
+  // mostly admitted before their check, and thousands of them would overload etcd.
+  const bool is_urgent = must_check_store_ && !is_starting;
+  read_time = std::min(
+      read_time, last_read_time_ + (is_urgent ? StoreCall::kRetryInterval : StoreCall::kTimeout));
   if (now_ >= read_time) {
     StartRead();
   } else {

@@ -104,8 +104,9 @@ class Leadership {
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
-  Time last_commit_time_{};  // Of a step, by this machine.
-  Time last_search_time_;    // For this machine's component.
+  Time last_commit_time_{};     // Of a step, by this machine.
+  Time last_search_time_;       // For this machine's component.
+  int max_component_size_ = 0;  // Before its first epoch.
   // Since `first_read_time_`, etcd has answered each read, in one epoch and with this component.
   MachineSet read_component_;
   Time first_read_time_{};

@@ -3,9 +3,11 @@
 namespace hulmesh {
 namespace {
 
-// The least time between two floods. A starting cluster has thousands of changes to batch.
+// The least time between two floods.
 constexpr Duration kFloodInterval = std::chrono::milliseconds(2);
-constexpr Duration kStartFloodInterval = std::chrono::milliseconds(30);
+// Each version of a state reaches all machines. So a starting machine waits for its other links,
+// after each one for this time per machine of the cluster. Measurements: journal/scale-4096.md.
+constexpr Duration kLinkWaitPerMachine = std::chrono::microseconds(500);
 
 // Returns whether over a third of the other links that leave this machine's host are slow.
 bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
@@ -32,6 +34,9 @@ void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
 
 void LinkStateFlooder::HandleLinkUp(Port port) {
   silent_ports_.reset(port);
+  if (!connected_ports_[port])
+    link_wait_end_ = now_ + kLinkWaitPerMachine * state_.config.GetMachineCount();
+  connected_ports_.set(port);
   prober_.HandleLinkUp(port);
   announcer_.HandleLinkUp(port);
   ports_without_digest_.set(port);
@@ -111,8 +116,14 @@ LinkRole LinkStateFlooder::SelectRole(const LinkState& local, Port port) const {
 }
 
 void LinkStateFlooder::ScheduleFlood() {
-  flood_time_ =
-      last_flood_time_ + (state_.record.epoch == 0 ? kStartFloodInterval : kFloodInterval);
+  flood_time_ = last_flood_time_ + kFloodInterval;
+  if (state_.record.epoch != 0) return;
+  const Topology& topology = state_.config.topology;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (topology.HasLink(MakeLinkId(state_.machine, port)) &&
+        monitor_.GetVerifiedSession(port) == 0)
+      flood_time_ = std::max(flood_time_, link_wait_end_);
+  }
 }
 
 void LinkStateFlooder::Flood() {

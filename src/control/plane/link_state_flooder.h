@@ -65,6 +65,8 @@ class LinkStateFlooder {
   LinkProber prober_;
   std::bitset<kPortCount> ports_without_digest_;  // They get nothing until their digest arrives.
   std::bitset<kPortCount> silent_ports_;
+  std::bitset<kPortCount> connected_ports_;  // At any time.
+  Time link_wait_end_{};
   Time flood_time_ = kNever;
   Time last_flood_time_{};
 };

@@ -378,5 +378,25 @@ TEST(MembershipTieTest, ExactlyOneOfThreeEqualBranchesContinues) {
   }
 }
 
+TEST(ClusterStartTest, SlowStartNeedsOneEpoch) {
+  TestCluster cluster(MakeTorus({4, 4, 4}));
+  for (MachineId machine = 0; machine < 64; ++machine) {
+    cluster.StartMachine(machine);
+    cluster.RunFor(100ms);
+  }
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  EXPECT_EQ(cluster.ReadHead().epoch, 1);
+  EXPECT_THAT(cluster.store_clients.ToVector(), ElementsAre(0));
+}
+
+TEST(ClusterStartTest, NewMachinesJoinWithoutReadingEtcd) {
+  TestCluster cluster(MakeTorus({4, 4, 4}));
+  for (MachineId machine = 0; machine < 48; ++machine) cluster.StartMachine(machine);
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  for (MachineId machine = 48; machine < 64; ++machine) cluster.StartMachine(machine);
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  EXPECT_THAT(cluster.store_clients.ToVector(), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace hulmesh

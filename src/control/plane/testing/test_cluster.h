@@ -181,6 +181,7 @@ class TestCluster {
   bool resets_corrupt_links = false;  // As a node does. Otherwise the receiver stops.
 
   int write_count = 0;
+  MachineSet store_clients;  // The machines that have sent a request.
   std::size_t largest_put_bytes = 0;
 
  private:
@@ -216,6 +217,7 @@ class TestCluster {
 
   void AnswerRequests(Machine& machine) {
     for (const StoreRequest& request : std::exchange(machine.requests, {})) {
+      store_clients.Insert(machine.state.machine);
       if (!is_store_reachable || machines_without_store.Contains(machine.state.machine)) continue;
       write_count += request.puts.empty() ? 0 : 1;
       for (const KeyValue& put : request.puts) {
