@@ -70,7 +70,7 @@ reported it, but only reported links were hedged. The same sweep in the simulato
 | **With two reporters** | 3 |
 | With one reporter | 2; but each cut link would then block 11 |
 
-Each position alone stays below 50 ms, as above. I have not traced the remaining three.
+Each position alone stays below 50 ms, as above. The remaining three were [fixed later](hedging.md#telling-repeated-pauses-from-an-overload).
 
 ## Overlapping faults
 

@@ -75,6 +75,24 @@ On an overloaded host, the first step had 56 reports, with timeouts from 14 ms, 
 **The limit of 200 ms was still wrong.** On an overloaded host, steps of 1.3 s had false reports, and a reported link makes sources route without prices
 ([NW151](bugs/NW151-hedges-double-a-long-step.md)). The timeout is now a whole recent step. The cost: where steps are long or far apart, a silent fault waits for its detection, as in 0.4.0.
 
+## Telling repeated pauses from an overload
+
+When each machine was paused in turn, some steps waited out the whole pause. A machine that had seen two slow neighbors within seconds, or had itself been paused, took that for an overload.
+
+The lengths tell the two apart. An overload has delays of all lengths, so a timeout that learns only from those up to twice its own still rises to the longest. A pause is far above the timeout, and teaches nothing.
+That needs neither the second slowest neighbor nor the 3 s without reports, so both are deleted.
+
+Simulator, the setup of `hedging_test.cc`. Each of 57 machines is paused in turn, 0.2 s apart. For an overload, a random machine stalls for up to 60 ms at the given mean interval; those are single runs of 10 s.
+
+| Delays that lengthen the timeout | Steps over 40 ms with pauses of 200, 100 and 60 ms | Control kB a step with a stall each 200, 25, 5 and 1 ms |
+|---|---|---|
+| All, of the second slowest neighbor (before) | 4 (up to 207 ms), 7, 3 | 16.5, 23.7, 35.1, 45.2 |
+| The same, up to four timeouts | 0, 0, 0 | 16.5, 23.7, 37.9, 48.1 |
+| Those of any neighbor, up to four timeouts | 0, 3, 0 | 15.0, 19.2, 34.8, 47.2 |
+| **Those of any neighbor, up to two timeouts** | 0, 0, 0 | 15.0, 22.3, 30.4, 46.6 |
+
+With scheduling delays of up to 0.1, 5 and 30 ms and no stall, all four send the same bytes.
+
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.

@@ -11,8 +11,9 @@ using namespace std::chrono_literals;
 
 // The least silence before a probe, and the least timeout of its reply.
 constexpr Duration kMinTimeout = 10ms;
-// A machine that has been this late is paused or starved, and so cannot judge its neighbors.
-constexpr Duration kMaxLateness = 250ms;
+// A delay of more timeouts is a pause, which says nothing about the next delay. Those of an
+// overload have all lengths, and so raise the timeout step by step.
+constexpr int kMaxLearnedTimeoutCount = 2;
 // A report is flooded to all machines, so all of them charge each new suspect to one budget. It
 // refills by one in this time for each machine, which bounds the floods of an overloaded cluster.
 constexpr Duration kSuspectIntervalPerMachine = 2ms;
@@ -29,7 +30,7 @@ void LinkProber::HandleProbe(Port port, const LinkProbe& probe) {
   Link& link = links_[port];
   if (link.probe_time == kNever) return;
   link.round_trips = {link.round_trips[1], now_ - std::exchange(link.probe_time, kNever)};
-  link.peak_round_trip.Record(link.round_trips[1], now_);
+  RecordDelay(link.round_trips[1] - std::ranges::min(link.round_trips));
   // The next round trip tells a pause from a long link.
   if (std::exchange(link.is_unresponsive, false)) SendProbe(port);
 }
@@ -41,22 +42,24 @@ void LinkProber::SendProbe(Port port) {
 
 void LinkProber::Poll(bool is_waiting, std::uint64_t call_event_count) {
   const Time deadline = std::exchange(deadline_, kNever);
-  lateness_.Record(now_ > deadline ? std::min(now_ - deadline, kMaxLateness) : Duration{}, now_);
+  const Duration lateness = now_ - std::min(deadline, now_);
+  RecordDelay(lateness);
   ChargeReports();
   RecordOutcomes();
   // A pipelined job goes on without outcomes, while its commits are delayed.
   if (std::exchange(call_event_count_, call_event_count) != call_event_count) progress_time_ = now_;
-  if (!is_waiting || !state_.is_member || lateness_.Get() == kMaxLateness) {
+  if (!is_waiting || !state_.is_member) {
     idle_time_ = now_;
     return;
   }
-  const Duration shared_delay = UpdateSharedDelay();
+  // The neighbors may have shared this machine's pause.
+  if (lateness > GetTimeout({})) resumption_time_ = now_;
   for (Port port = 0; port < kPortCount; ++port) {
-    Time link_deadline = GetLinkDeadline(port, shared_delay);
+    Time link_deadline = GetLinkDeadline(port);
     if (now_ >= link_deadline) {
       links_[port].is_unresponsive = links_[port].probe_time != kNever;
       if (!links_[port].is_unresponsive) SendProbe(port);
-      link_deadline = GetLinkDeadline(port, shared_delay);
+      link_deadline = GetLinkDeadline(port);
     }
     deadline_ = std::min(deadline_, link_deadline);
   }
@@ -82,27 +85,22 @@ MachineId LinkProber::GetNeighbor(Port port) const {
   return state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine;
 }
 
-Duration LinkProber::UpdateSharedDelay() {
-  Port slowest_port = 0;
-  for (Port port = 0; port < kPortCount; ++port) {
-    links_[port].peak_round_trip.Record({}, now_);
-    if (links_[port].peak_round_trip.Get() > links_[slowest_port].peak_round_trip.Get())
-      slowest_port = port;
-  }
-  Duration delay = lateness_.Get();
-  for (Port port = 0; port < kPortCount; ++port) {
-    if (GetNeighbor(port) != GetNeighbor(slowest_port))
-      delay = std::max(delay, links_[port].peak_round_trip.Get());
-  }
-  return delay;
+void LinkProber::RecordDelay(Duration delay) {
+  recent_delay_.Record(delay <= kMaxLearnedTimeoutCount * GetTimeout({}) ? delay : Duration{},
+                       now_);
 }
 
 Duration LinkProber::GetStepTime() const { return std::ranges::min(step_intervals_); }
 
-Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
+// A report changes the routes of a whole step, so a delay that is short beside it is awaited.
+Duration LinkProber::GetTimeout(Duration round_trip) const {
+  return std::max(kMinTimeout + 2 * (round_trip + recent_delay_.Get()), GetStepTime());
+}
+
+Duration LinkProber::GetRoundTrip(Port port) const {
   const ClusterConfig& config = state_.config;
   Duration round_trip =
-      std::max({shared_delay, std::ranges::min(links_[port].round_trips), 2 * config.link_latency});
+      std::max(std::ranges::min(links_[port].round_trips), 2 * config.link_latency);
   if (config.link_bytes_per_second > 0) {
     // The probe and its reply can each wait behind a row.
     const LinkId link = MakeLinkId(state_.machine, port);
@@ -112,20 +110,19 @@ Duration LinkProber::GetTimeout(Port port, Duration shared_delay) const {
                             config.link_bytes_per_second / state_.view.link_capacities[direction]);
     }
   }
-  // A report changes the routes of a whole step, so a delay that is short beside it is awaited.
-  return std::max(kMinTimeout + 2 * round_trip, GetStepTime());
+  return round_trip;
 }
 
-Time LinkProber::GetLinkDeadline(Port port, Duration shared_delay) const {
+Time LinkProber::GetLinkDeadline(Port port) const {
   const Link& link = links_[port];
   if (link.is_unresponsive || monitor_.GetSession(port) == 0 ||
       !state_.record.IsLive(MakeLinkId(state_.machine, port))) {
     return kNever;
   }
-  const Duration timeout = GetTimeout(port, shared_delay);
+  const Duration timeout = GetTimeout(GetRoundTrip(port));
   const Time input_time = monitor_.GetLastReceiveTime(port);
   if (link.probe_time != kNever) {
-    const Time report_time = std::max(link.probe_time, input_time) + timeout;
+    const Time report_time = std::max({link.probe_time, input_time, resumption_time_}) + timeout;
     return suspects_.Contains(GetNeighbor(port)) ? report_time
                                                  : std::max(report_time, next_report_time_);
   }

@@ -33,26 +33,26 @@ class LinkProber {
     Time probe_time = kNever;  // Of the unanswered probe.
     bool is_unresponsive = false;
     std::array<Duration, 2> round_trips{};  // The latest ones.
-    DecayingMaximum peak_round_trip;
   };
 
   [[nodiscard]] MachineId GetNeighbor(Port port) const;
   void SendProbe(Port port);
-  // Returns the longest recent delay that is not the fault of one neighbor.
-  [[nodiscard]] Duration UpdateSharedDelay();
+  void RecordDelay(Duration delay);
   void ChargeReports();
   void RecordOutcomes();
   [[nodiscard]] Duration GetStepTime() const;
-  [[nodiscard]] Duration GetTimeout(Port port, Duration shared_delay) const;
+  [[nodiscard]] Duration GetRoundTrip(Port port) const;
+  [[nodiscard]] Duration GetTimeout(Duration round_trip) const;
   // Returns the time of the link's next probe or report.
-  [[nodiscard]] Time GetLinkDeadline(Port port, Duration shared_delay) const;
+  [[nodiscard]] Time GetLinkDeadline(Port port) const;
 
   const ClusterState& state_;
   Transport& transport_;
   const LinkMonitor& monitor_;
   const Time& now_;
   std::array<Link, kPortCount> links_;
-  DecayingMaximum lateness_;  // Of Poll.
+  DecayingMaximum recent_delay_;  // Of a reply or of Poll.
+  Time resumption_time_{};        // After this machine's latest pause.
   Time deadline_ = kNever;
   Time idle_time_{};  // Of the latest Poll without a wait.
   Time outcome_time_{};

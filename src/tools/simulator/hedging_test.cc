@@ -152,6 +152,21 @@ TEST_P(HedgingTest, SuspicionOfASoleReplicaRefusesNoToken) {
   EXPECT_LT(scheduler_.GetTime() - commit_time_, kMaxHedgedStep);
 }
 
+class RepeatedPauseTest : public HedgingTestBase {};
+
+// Each machine shares neighbors with the previous ones, which must not take that for an overload.
+TEST_F(RepeatedPauseTest, StepsAvoidEachOfManyMachinesThatPauseInTurn) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.config.placement[0][55] = 1;
+  StartRun(std::move(setup));
+  for (MachineId machine = 16; machine < 48; ++machine) {
+    if (setup_.groups[0].world.Contains(machine)) continue;
+    PauseTarget(200ms, machine);
+    RunFor(200ms);
+    ASSERT_LT(GetLongestStep(), kMaxHedgedStep) << "machine=" << machine;
+  }
+}
+
 class WorkerHedgingTest : public HedgingTestBase {};
 
 TEST_F(WorkerHedgingTest, StepsAvoidAWorkerThatKeepsPausing) {
