@@ -12,6 +12,10 @@ target_compile_definitions(hulmesh_python PRIVATE HULMESH_VERSION="${PROJECT_VER
 target_link_options(hulmesh_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(hulmesh_python PROPERTIES OUTPUT_NAME _native
                                                 LIBRARY_OUTPUT_DIRECTORY ${package_directory})
+# The extension loads only in the minor version for which it is built.
+math(EXPR next_minor "${Python_VERSION_MINOR} + 1")
+set_property(TARGET hulmesh_python PROPERTY DEBIAN_DEPENDS
+             "python3 (>= 3.${Python_VERSION_MINOR}), python3 (<< 3.${next_minor})")
 
 # The package in the build directory links to its sources and to the program.
 file(MAKE_DIRECTORY ${package_directory}/bin)

@@ -97,7 +97,8 @@ def create_hosts(tmp_path, run_hulmesh):
         length = sum("z=" in text for text in options.values())
         torus = torus or f"1x1x{length}"
         defaults = (f"--torus={torus}", "--experts=8", "--top-k=2", "--hidden=32")
-        return CustomHosts(tmp_path, run_hulmesh, options, (*defaults, "--allow-faults", *flags))
+        defaults += ("--link-rate=50Mbit", "--allow-faults")
+        return CustomHosts(tmp_path, run_hulmesh, options, (*defaults, *flags))
 
     yield create_with_options
     for path in tmp_path.glob("*/deployment.json"):

@@ -1,13 +1,16 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
+#include <map>
 #include <memory>
 
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
+#include "operations/monitor/history.h"
 #include "tools/bench/bench_runner.h"
 
 namespace hulmesh {
@@ -27,6 +30,34 @@ void PrintReportScope(const RunReport& report) {
     fmt::print("These are this host's ranks. Host {} prints the report of all hosts.\n",
                fields["reporting_host"].get<std::string>());
   }
+}
+
+// Copies the limit of each step from the cluster's history. Returns a line on the slowest step.
+std::string AddStepLimits(const StateDirectory& state_directory, RunReport& report) {
+  constexpr std::size_t kMaxOtherStepCount = 10'000;  // Of other jobs.
+  constexpr Duration kTimeout = std::chrono::seconds(2);
+  std::map<nlohmann::ordered_json, nlohmann::json> history;
+  try {
+    std::ignore = std::signal(SIGPIPE, SIG_IGN);
+    const HistoryFilter filter{.max_count = report.GetSteps().size() + kMaxOtherStepCount};
+    for (nlohmann::json& step : ReadStepHistory(state_directory.GetRoot(), filter, kTimeout))
+      history[step["step"].get<StepId>()].swap(step);
+  } catch (const Error& error) {
+    return fmt::format("limit       unknown: {}\n", error.what());
+  }
+  std::pair<double, std::string> slowest;
+  for (std::size_t index = 0; index < report.GetSteps().size(); ++index) {
+    const StepRecord& record = report.GetSteps()[index];
+    const auto found =
+        history.find(record.extra_fields.value("cluster_step", nlohmann::ordered_json()));
+    if (found == history.end()) continue;
+    const std::string party = found->second["waited_for"];
+    report.SetStepFields(index, {{"limit", found->second["limit"]}, {"waited_for", party}});
+    slowest = std::max(
+        slowest, {record.step_seconds.value_or(0),
+                  fmt::format("limit       of the slowest step, {}: {}\n", record.step, party)});
+  }
+  return slowest.second;
 }
 
 class BenchCommand {
@@ -129,7 +160,9 @@ class BenchCommand {
                             {"expert", python_.function},
                             {"expert_load_seconds", ConvertToSeconds(options_.expert_load_time)}});
     report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
+    const std::string limit = options_.is_durable ? AddStepLimits(state_directory, report) : "";
     const int exit_code = flags_.PublishReport(report);
+    fmt::print("{}", limit);
     PrintReportScope(report);
     if (!log_path_.empty()) {
       std::filesystem::copy_file(state_directory.GetLogPath(), log_path_,

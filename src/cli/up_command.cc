@@ -37,6 +37,8 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const UpArgum
       !std::filesystem::exists(state_directory.GetConfigPath())) {
     ClusterConfig config = flags.MakeConfig();
     AssignFailureDomains(hosts, config);
+    // The default rate stands for a wire that one host lacks. Several hosts have real ones.
+    if (hosts.size() > 1 && !flags.WasGiven("--link-rate")) config.link_bytes_per_second = 0;
     flags.FitPlacementToDomains(config);
     flags.FitDataThreadsToCpus(config);
     TuneStaticWeights(config);

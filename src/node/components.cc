@@ -65,7 +65,12 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
                       return environment.IsPolling() ? 0 : count;
                     }),
            *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now,
-           options.min_overlapped_bytes.value_or(kMinOverlappedBytes)}),
+           options.min_overlapped_bytes.value_or(kMinOverlappedBytes),
+           [this, &disk] {
+             return ResourceCounters{.links = link_busy_times,
+                                     .cpu = environment.ReadRunnableTime(),
+                                     .disk = disk.GetBusyTime()};
+           }}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()),
            std::bind_front(&HandleStepSummary, std::ref(*this)), now),

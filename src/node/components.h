@@ -126,6 +126,7 @@ struct NodeComponents {
   ClientAdapter clients{environment};
   ClusterState state;
   LinkMonitor monitor;
+  std::array<Duration, kPortCount> link_busy_times{};
   Transport transport;
   std::unique_ptr<Router> router;
   std::optional<PlacementVersion> routed_placement_version;

@@ -127,7 +127,9 @@ void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters)
 void Node::UpdateLinkCapacity(Port port) {
   LinkMonitor& monitor = parts_->monitor;
   const float capacity = monitor.GetCapacity(port);
-  monitor.RecordCounters(port, parts_->shards.AddInterfaceCounters(port, interfaces_[port]));
+  const InterfaceCounters counters = parts_->shards.AddInterfaceCounters(port, interfaces_[port]);
+  monitor.RecordCounters(port, counters);
+  parts_->link_busy_times[port] = counters.busy_time;
   if (monitor.GetCapacity(port) != capacity) poll_time_ = control_deadline_ = parts_->now;
 }
 

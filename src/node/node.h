@@ -58,6 +58,8 @@ class NodeEnvironment {
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
   // Returns whether the planes would get a message without a wake-up, or soon will.
   [[nodiscard]] virtual bool IsPolling() const { return false; }
+  // Returns the total time in which the busiest thread has run or waited for a CPU.
+  [[nodiscard]] virtual Duration ReadRunnableTime() { return {}; }
   // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
   // configuration must outlive this one. By default it runs at once, which is deterministic.
   virtual void RunInBackground(std::function<void()> task) { std::move(task)(); }

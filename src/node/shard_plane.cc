@@ -100,7 +100,7 @@ void ShardPlane::ReportState() {
     events_.clear();
   }
   if (!is_due) return;
-  has_unreported_work_ = false;
+  has_unreported_work_ = shard_.HasStepInFlight();
   next_report_time_ = now_ + Node::kMaxBusyPollInterval;
   output_.emplace_back(plane_output::Counters{
       interfaces_, shard_.GetOpenTokenCount(),

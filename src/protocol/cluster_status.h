@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "base/types.h"
 #include "protocol/step_time_histogram.h"
+#include "protocol/step_timing.h"
 
 namespace hulmesh {
 
@@ -61,7 +62,17 @@ struct StepStatus {
   std::uint32_t token_count = 0;
   std::uint32_t refused_count = 0;
   double seconds = 0;  // From the first submission to the recorded outcome.
-  HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds)
+  StepTiming timing;   // Ends before the transaction in etcd.
+  HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds, timing)
+};
+
+// The steps of non-durable jobs that the root has heard of since its process started.
+struct NonDurableSteps {
+  std::uint64_t step_count = 0;
+  std::uint64_t token_count = 0;
+  std::uint64_t total_microseconds = 0;
+  StepTiming recent_slowest;  // Of the latest StepSummary that has a step.
+  HULMESH_FIELDS(step_count, token_count, total_microseconds, recent_slowest)
 };
 
 struct JobStatus {
@@ -167,13 +178,14 @@ struct ClusterStatus {
   // value until the log has recorded the end of the repair.
   std::optional<MachineSet> sole_holders;
   std::optional<PlacementWait> placement_wait;
+  NonDurableSteps non_durable_steps;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
                  token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
                  layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
                  etcd_answer_age_seconds, model_hosts, skipped_step_count, sole_holders,
-                 placement_wait)
+                 placement_wait, non_durable_steps)
 };
 
 }  // namespace hulmesh

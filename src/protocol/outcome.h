@@ -62,8 +62,8 @@ struct Outcome {
   Epoch epoch = 0;
   std::uint16_t layer = 0;
   std::optional<Failure> failure;
-  MachineRanges ranks;  // Those with results. Any other rank of the job was lost in this step.
-  ResultSummary totals;
+  MachineRanges ranks;   // Those with results. Any other rank of the job was lost in this step.
+  ResultSummary totals;  // Of a failed step, only the tokens of one that has timed out.
   StepTiming timing;
   HULMESH_FIELDS(step, call, epoch, layer, failure, ranks, totals, timing)
   bool operator==(const Outcome&) const = default;

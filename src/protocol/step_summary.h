@@ -16,8 +16,9 @@ struct StepSummary {
   bool has_refusals = false;
   bool has_model_mismatch = false;
   std::vector<CallId> first_open_calls;  // At most one for each job.
+  StepTiming slowest;                    // Has no backup and no report.
   HULMESH_FIELDS(step_count, exchange_microseconds, layer_token_counts, has_refusals,
-                 has_model_mismatch, first_open_calls)
+                 has_model_mismatch, first_open_calls, slowest)
 
   void Merge(const StepSummary& other) {
     step_count += other.step_count;
@@ -27,6 +28,11 @@ struct StepSummary {
     has_refusals |= other.has_refusals;
     has_model_mismatch |= other.has_model_mismatch;
     for (const CallId& call : other.first_open_calls) AddFirstOpenCall(call);
+    AddTiming(other.slowest);
+  }
+  void AddTiming(StepTiming timing) {
+    if (timing.total > slowest.total) std::swap(timing, slowest);
+    slowest.AddResource(timing.busiest);
   }
   void AddTokens(std::size_t layer, std::uint64_t token_count) {
     layer_token_counts.resize(std::max(layer_token_counts.size(), layer + 1));

@@ -13,6 +13,7 @@
 #include "base/parallel.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
+#include "io/runnable_time.h"
 #include "io/yielding_poller.h"
 #include "net/link/link_fault.h"
 #include "net/link/link_set.h"
@@ -99,6 +100,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
       data_threads_.emplace_back(config_, machine, index, node_, links_, clients_, polling_,
                                  contention_, poller_.MakePeer(layouts_[1 + index]));
     }
+    runnable_time_.AddCallingThread();
+    // The data threads have equal shares, so the first stands for all.
+    if (!data_threads_.empty())
+      data_threads_.front().RunTask([this](PlaneLinks&) { runnable_time_.AddCallingThread(); });
     LoadFaults();
     SetHostAddresses(deployment_);
   }
@@ -169,6 +174,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.GetDirectServer().SendResponse(request_id, message, ReadClock());
   }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
+  Duration ReadRunnableTime() override { return runnable_time_.ReadTotalTime(); }
   Duration GetWallClockTime() override { return ReadWallClock(); }
   void Log(LogLevel level, std::string_view message) override {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
@@ -333,6 +339,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   const bool is_short_of_cpus_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
+  RunnableTimeMeter runnable_time_;
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
   Time poll_time_{};

@@ -143,7 +143,11 @@ def test_report_names_busiest_links_of_any_step_and_compares_runs(browser, run_h
     assert f"{seconds[0] / seconds[1]:.2f}\u00d7" in get_text(browser, "comparison")
     assert "link_bytes_per_second" in get_text(browser, "warning")
 
+    names = [row[2] for row in read_table(browser, "limits")]
+    assert len(names) == 20 and first_row.startswith(names[slowest])
+
     Select(browser.find_element(By.ID, "run")).select_by_index(1)
+    assert browser.find_element(By.ID, "step").get_property("value") == str(slowest)
     browser.get("about:blank")
     browser.back()
     index = browser.execute_script("return document.getElementById('run').selectedIndex")
@@ -171,6 +175,26 @@ def test_report_draws_lines_between_real_neighbors(browser, run_hulmesh, tmp_pat
         _, machine, _, _, neighbor = title.split(":")[0].split()
         assert centers[int(machine)][1:] == pytest.approx([x1, y1])
         assert centers[int(neighbor)][1:] == pytest.approx([2 * x2 - x1, 2 * y2 - y1])
+
+
+def test_pages_name_the_limit_and_draw_idle_links_cool(
+    browser, run_hulmesh, start_cluster, start_dashboard, tmp_path
+):
+    flags = ("--torus=2x2x1", "--experts=4", "--top-k=2", "--expert-row-time=50ms")
+    state_directory = start_cluster(*flags)
+    path = tmp_path / "report.json"
+    run_hulmesh("bench", "--state-dir", state_directory, "--tokens=20", "--steps=1", "--json", path)
+    run_hulmesh("report", path)
+    for url in (path.with_suffix(".html").as_uri(), start_dashboard(state_directory)):
+        open_page(browser, url)
+        WebDriverWait(browser, timeout=60).until(
+            lambda _: "The busiest link is at" in get_text(browser, "heat-map")
+        )
+        assert "the limit was a worker in 1" in get_text(browser, "limits")
+        assert "the experts of rank" in read_table(browser, "limits")[0][-1]
+        for line in browser.find_elements(By.CSS_SELECTOR, ".link"):
+            red, _, blue = json.loads(f"[{line.get_dom_attribute('stroke')[4:-1]}]")
+            assert blue > red
 
 
 def test_report_labels_the_mean_of_a_batch(browser, run_hulmesh, tmp_path):

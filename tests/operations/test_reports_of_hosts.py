@@ -91,3 +91,9 @@ def test_measurement_on_one_host_covers_the_links_of_all(start_host, run_hulmesh
     assert len(links) == 6 * MACHINE_COUNT
     assert (links[0]["machine"], links[0]["direction"]) == (0, "+z")
     assert 0 < links[0]["bits_per_second"] < 1e6 < links[1]["bits_per_second"]
+
+
+def test_new_cluster_of_several_hosts_is_not_throttled(start_host, run_hulmesh, tmp_path):
+    run_on_all_hosts(start_host)
+    status = json.loads(run_hulmesh("status", "--state-dir", tmp_path / "a", "--json").stdout)
+    assert status["link_rate"] == "unlimited"

@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -77,6 +78,22 @@ def test_stalled_disk_is_named_and_steps_are_stored_elsewhere(machine):
 
         marker_path.unlink()
         wait_until(lambda: machine not in cluster.get_status()["slow_disks"])
+
+
+@pytest.mark.usefixtures("stalled_disk_library")
+def test_disk_that_delays_a_step_is_named_as_its_limit():
+    with start_small_cluster("2x1x1") as cluster, cluster.connect() as client:
+        batches = make_batches(client, 10)
+        client.exchange(batches)
+        marker_path = cluster.state_dir / "machines/1/stalled"
+        marker_path.touch()
+        pending = client.submit(batches)
+        pending.get_outputs()
+        time.sleep(2)
+        marker_path.unlink()
+        pending.result()
+        step = cluster.get_status()["recent_steps"][-1]
+        assert step["limit"] == "disk" and "the disk of machine 1" in step["waited_for"]
 
 
 @pytest.mark.usefixtures("stalled_disk_library")

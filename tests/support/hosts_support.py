@@ -24,7 +24,8 @@ class Hosts:
         self._run_hulmesh = run_hulmesh
 
     def start(self, name, *flags, **options):
-        return self._start_host(name, "--hidden=64", "--allow-faults", *flags, **options)
+        flags = ("--hidden=64", "--link-rate=50Mbit", "--allow-faults", *flags)
+        return self._start_host(name, *flags, **options)
 
     def start_all(self, *flags):
         with ThreadPoolExecutor() as executor:

@@ -25,6 +25,8 @@ def extract_debian_package(directory):
     (package,) = directory.glob("*.deb")
     dependencies = run_command("dpkg-deb", "--field", package, "Depends")
     assert "etcd-server" in dependencies and "libfmt9" in dependencies
+    minor = sys.version_info.minor
+    assert f"python3 (>= 3.{minor}), python3 (<< 3.{minor + 1})" in dependencies
     run_command("dpkg-deb", "--extract", package, directory)
 
 

@@ -8,11 +8,11 @@
 #include "protocol/step_time_histogram.h"
 #include "protocol/store_messages.h"
 
-// The keys and values of etcd in format versions 2 and 3. Version 3 only adds trailing fields to
-// the snapshot, so data of version 2 needs no conversion.
+// The keys and values of etcd in format versions 2 to 4. Version 3 only adds trailing fields to the
+// snapshot, and version 4 optional ones to a StepTiming, so earlier data needs no conversion.
 namespace hulmesh {
 
-inline constexpr std::uint32_t kLogFormatVersion = 3;
+inline constexpr std::uint32_t kLogFormatVersion = 4;
 inline constexpr const char* kHeadKey = "head";
 
 // Every write is conditional on this value, which never repeats. The key is absent at position 0.
@@ -112,7 +112,7 @@ enum class KeySpace : std::uint8_t {
 [[nodiscard]] Bytes EncodeHead(const LogHead& head);
 // Returns the format version of a head's value.
 [[nodiscard]] std::uint32_t ReadFormatVersion(ByteView value);
-// Throws Error unless the format version is 2 or 3.
+// Throws Error unless the format version is 2 to 4.
 [[nodiscard]] LogHead DecodeHead(ByteView value);
 
 [[nodiscard]] Bytes EncodeSnapshot(const LogSnapshot& snapshot);

@@ -58,6 +58,16 @@ ComputeLoad Exchange::SelectPublishedComputeLoad() {
                                        context_.now);
 }
 
+ResourceCounters Exchange::ReadCounters() const {
+  ResourceCounters counters = context_.read_counters();
+  counters.worker = worker_time_;
+  return counters;
+}
+
+void Exchange::RecordWorkerTime(Duration time) {
+  worker_time_ += std::min(time, context_.now - std::exchange(worker_end_time_, context_.now));
+}
+
 void Exchange::HandleOutcome(const Outcome& outcome) {
   compute_meter_.RecordStep(std::chrono::microseconds(outcome.timing.exchange));
   if (outcome.failure && outcome.failure->code == FailureCode::kTimeout)
@@ -272,6 +282,8 @@ void Exchange::HandleEvent(std::size_t /*shard_index*/, shard_event::CallInspect
 }
 
 void Exchange::HandleEvent(std::size_t /*shard_index*/, shard_event::RowsComputed event) {
+  RecordWorkerTime(event.wait_time);
+  if (event.row_count == 0) return;
   compute_meter_.RecordRows(event.row_count, event.compute_time / event.row_count, context_.now);
 }
 

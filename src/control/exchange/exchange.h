@@ -31,6 +31,9 @@ class Exchange {
   // Return this machine's load as measured, and as it should be published.
   [[nodiscard]] ComputeLoad GetComputeLoad() const;
   [[nodiscard]] ComputeLoad SelectPublishedComputeLoad();
+  [[nodiscard]] ResourceCounters ReadCounters() const;
+  // The worker has been busy for the `time` that ends now. Overlapping times count once.
+  void RecordWorkerTime(Duration time);
   void HandleOutcome(const Outcome& outcome);
   void HandleStepSummary(const StepSummary& summary);
   // Closes the decided calls, follows the placement, and moves the slots of two-call steps off lost
@@ -128,6 +131,8 @@ class Exchange {
   ExchangeContext context_;
   WorkerManager worker_{context_};
   ComputeMeter compute_meter_;
+  Duration worker_time_{};
+  Time worker_end_time_{};
   ReplicaBalancer balancer_{context_.machine};
   ForwardingSnapshot snapshot_;  // A copy of the latest published one.
   std::map<CallId, SourceTracker> sources_;

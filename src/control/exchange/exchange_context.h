@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "control/exchange/resource_counters.h"
 #include "control/exchange/shard_set.h"
 #include "control/registry/registry.h"
 #include "storage/replication/result_writer.h"
@@ -24,6 +25,8 @@ struct ExchangeContext {
   std::function<void(ConnectionId, ByteView)> send_to_client;
   const Time& now;
   std::size_t min_overlapped_bytes = kMinOverlappedBytes;
+  // Returns all counters but that of the worker.
+  std::function<ResourceCounters()> read_counters = [] { return ResourceCounters{}; };
 
   std::vector<CallId> changed_calls;  // Whose SourceState may have changed; may have duplicates.
 };

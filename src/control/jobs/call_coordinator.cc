@@ -57,8 +57,10 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& repo
     call->submission_time = now_;
   } else if (report.kind == ReportKind::kFinished) {
     call->finished = report;
+    call->finished->timing.AddResource(call->late_rank);
     call->finish_time = now_;
   } else if (!call->failure) {
+    call->late_rank = {report.timing.GetStartTime(), report.timing.last_rank, ResourceKind::kRank};
     outbox_.to_members.emplace_back(DispatchBarrier{report.call, report.version});
   }
 }
@@ -253,6 +255,7 @@ bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Ti
   commit_start_time_ = now_;
   StepTiming timing = report.timing;
   timing.AddElapsedTime(now_ - report_time);
+  timing.SetLabel(report.shape.value_or(CallShape{}).label);
   committing_calls_.emplace_back(report.call, now_ - std::chrono::microseconds(timing.total));
   proposal_.AddEntry(
       CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
@@ -358,8 +361,12 @@ bool CallCoordinator::AddFailure(const Job& job, std::uint16_t layer, Failure fa
   const Registry& state = proposal_.GetState();
   Outcome outcome{
       state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)};
-  const Time submission_time = GetReports(job).calls[job.next_index].first_submission_time;
-  outcome.timing.total = ConvertToMicroseconds(now_ - std::min(submission_time, now_));
+  const PendingCall& call = GetReports(job).calls[job.next_index];
+  outcome.timing.total = ConvertToMicroseconds(now_ - std::min(call.first_submission_time, now_));
+  if (call.inquiry) {
+    for (const auto& [machine, answer] : call.inquiry->answers)
+      outcome.totals.token_count += answer.token_count;
+  }
   proposal_.AddEntry(CallDecided{std::move(outcome), is_consequence});
   return true;
 }

@@ -47,6 +47,7 @@ class CallCoordinator {
     Time submission_time{};
     std::optional<CallReport> finished;
     Time finish_time{};
+    BusyResource late_rank;  // Of a dispatch, in whose exchange the other ranks wait for it.
     std::optional<Failure> failure;
     bool follows_open_dispatch = false;
     std::optional<PendingInquiry> inquiry;

@@ -89,6 +89,7 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 now_};
   call.unresolved_end_index = submit.unresolved_end_index;
   call.needs_join = submit.needs_join;
+  call.token_count = submit.token_count;
   call.needs_model = submit.token_count > 0 || !call.shape.IsLabelComparison();
   if (submit.is_two_call && !IsPaddingToken(submit.expert_ids)) call.shape.dtype = submit.dtype;
   SetTimeout(call, submit.timeout_milliseconds);
@@ -109,6 +110,7 @@ void CallTracker::HandleMessage(const Caller& caller, const Combine& combine) {
   OpenCall* call = FindCall(caller, combine.index);
   if (call == nullptr) return;
   call->is_combined = true;
+  exchange_.RecordWorkerTime(now_ - std::min(std::exchange(call->barrier_time, kNever), now_));
   call->pause_check_time = std::min(call->pause_check_time, call->deadline);
   SetTimeout(*call, combine.timeout_milliseconds);
 }
@@ -163,6 +165,7 @@ void CallTracker::HandleBarrier(const CallId& call) {
   const auto found = job_calls->second.calls.find(call.index);
   if (found == job_calls->second.calls.end() || found->second.stage != Stage::kStarted) return;
   found->second.stage = Stage::kAfterBarrier;
+  found->second.barrier_time = now_;
   if (!found->second.is_combined)
     found->second.pause_check_time = std::exchange(found->second.deadline, kNever);
   exchange_.HandleBarrier(call);
@@ -392,6 +395,7 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
     }
     call.stage = Stage::kStarted;
     call.start_time = now_;
+    call.start_counters = exchange_.ReadCounters();
     exchange_.StartSource(id, job_calls.worker_deadline);
   }
   if (call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) return;
@@ -419,19 +423,24 @@ void CallTracker::SendReport(const Job& job, const CallId& id, OpenCall& call, R
   // The job starts whatever the shape of such a call, which then fails with kJoin.
   const auto shape = call.needs_join ? std::nullopt : std::optional(call.shape);
   outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)), shape,
-                                 summary, MakeTiming(call), call.allows_delay});
+                                 summary, MakeTiming(call, kind), call.allows_delay});
 }
 
-StepTiming CallTracker::MakeTiming(const OpenCall& call) const {
+StepTiming CallTracker::MakeTiming(const OpenCall& call, ReportKind kind) const {
   const Time start_time = std::min(call.start_time, now_);
   const Time tokens_time = std::min(call.tokens_time, now_);
   const Time confirmation_time = std::min(call.confirmation_time, now_);
-  return {.total = ConvertToMicroseconds(now_ - call.submission_time),
-          .exchange = ConvertToMicroseconds(tokens_time - start_time),
-          .backup = ConvertToMicroseconds(confirmation_time - tokens_time),
-          .report = ConvertToMicroseconds(now_ - confirmation_time),
-          .last_rank = machine_,
-          .has_epoch_change = call.has_epoch_change};
+  StepTiming timing{.total = ConvertToMicroseconds(now_ - call.submission_time),
+                    .exchange = ConvertToMicroseconds(tokens_time - start_time),
+                    .backup = ConvertToMicroseconds(confirmation_time - tokens_time),
+                    .report = ConvertToMicroseconds(now_ - confirmation_time),
+                    .last_rank = machine_,
+                    .flags = call.has_epoch_change ? StepTiming::kHasEpochChange : std::uint8_t{}};
+  if (kind == ReportKind::kFinished) {
+    timing.AddResource(exchange_.ReadCounters().FindBusiest(
+        machine_, call.start_counters, now_ - start_time, confirmation_time - tokens_time));
+  }
+  return timing;
 }
 
 bool CallTracker::AwaitsStart(const Job& job, const JobCalls& job_calls) const {
@@ -466,6 +475,7 @@ CallProgress CallTracker::MakeProgress(const Inquiry& inquiry, const CallWait& w
   const SourceState source = exchange_.GetSourceState(inquiry.call);
   progress.shape = call.shape;
   progress.needs_join = call.needs_join;
+  progress.token_count = call.token_count;
   if (!source.has_all_rows && !call.failure) {
     progress.phase = CallPhase::kUploading;
   } else if (call.stage == Stage::kAfterBarrier && !call.is_combined && wait.has_open_requests) {

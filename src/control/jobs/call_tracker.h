@@ -84,6 +84,9 @@ class CallTracker {
     CallIndex unresolved_end_index = 0;
     bool needs_join = false;
     bool needs_model = true;
+    std::uint32_t token_count = 0;
+    Time barrier_time = kNever;
+    ResourceCounters start_counters;
   };
   struct JobCalls {
     ClientId client = 0;
@@ -116,7 +119,7 @@ class CallTracker {
                       bool follows_open_dispatch);
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
                   const ResultSummary& summary = {});
-  [[nodiscard]] StepTiming MakeTiming(const OpenCall& call) const;
+  [[nodiscard]] StepTiming MakeTiming(const OpenCall& call, ReportKind kind) const;
   // Returns whether the rank skips the calls up to a start that is still to come.
   [[nodiscard]] bool AwaitsStart(const Job& job, const JobCalls& job_calls) const;
   void SendSkipReport(const Job& job, JobCalls& job_calls);

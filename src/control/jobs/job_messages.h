@@ -136,8 +136,9 @@ struct CallProgress {
   MachineSet loading_hosts;  // This rank's tokens wait for their workers to connect or to load.
   bool is_client_paused = false;  // That of this rank.
   bool needs_join = false;        // The call fails with kJoin, whatever its `shape`.
+  std::uint32_t token_count = 0;
   HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts,
-                 is_client_paused, needs_join)
+                 is_client_paused, needs_join, token_count)
 };
 
 // From the root to all members.
@@ -167,6 +168,13 @@ struct StartRequest {
 struct SummaryReport {
   StepSummary summary;
   HULMESH_FIELDS(summary)
+};
+
+// To the root: `resource` was busy for most of the `interval` that has just ended.
+struct UsageReport {
+  BusyResource resource;
+  Microseconds interval = 0;
+  HULMESH_FIELDS(resource, interval)
 };
 
 struct AttachRequest {
@@ -204,7 +212,7 @@ struct WorkerDetachment {
 using JobMessage =
     std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, CallProgress,
                  AttachRequest, AttachResponse, RankDetachment, WorkerDetachment, CommitRequest,
-                 Broadcast, StartRequest, SummaryReport, StepSummary>;
+                 Broadcast, StartRequest, SummaryReport, StepSummary, UsageReport>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {

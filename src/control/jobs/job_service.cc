@@ -76,7 +76,7 @@ void JobService::HandleMessages(std::optional<Port> port, MachineId sender, Byte
 }
 
 void JobService::HandleMessage(ReceivedMessage received) {
-  ++message_count_;
+  if (!std::holds_alternative<UsageReport>(received.message)) ++message_count_;
   const auto handle = [&]<typename Message>(Message& content) {
     if constexpr (std::is_same_v<Message, CallReport>) {
       if (!received.port) throw CorruptData("a report has come by unicast");
@@ -89,6 +89,8 @@ void JobService::HandleMessage(ReceivedMessage received) {
       HandleSummary(content);
     } else if constexpr (std::is_same_v<Message, SummaryReport>) {
       non_durable_calls_.HandleReport(content);
+    } else if constexpr (std::is_same_v<Message, UsageReport>) {
+      usage_.AddReport(content, now_);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
       sessions_.HandleAttachResponse(content);
     } else if (RootRole* root = FindRootRole()) {
@@ -116,6 +118,22 @@ void JobService::HandleSummary(const StepSummary& summary) {
     for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, batch, false);
   });
   handle_summary_(summary);
+  non_durable_steps_.step_count += summary.step_count;
+  non_durable_steps_.total_microseconds += summary.exchange_microseconds;
+  for (const std::uint64_t count : summary.layer_token_counts)
+    non_durable_steps_.token_count += count;
+  if (summary.slowest.total == 0) return;
+  non_durable_steps_.recent_slowest = summary.slowest;
+  usage_.AddBusiestResource(non_durable_steps_.recent_slowest, now_);
+}
+
+void JobService::ReportUsage() {
+  if (!usage_.IsIntervalOver(now_)) return;
+  const std::optional<UsageReport> report = usage_.EndInterval(exchange_.ReadCounters(), now_);
+  if (report && !exchange_.HasActiveSource() &&
+      (report->resource.kind == ResourceKind::kWorker || exchange_.HasStepInFlight())) {
+    outbox_.to_root.emplace_back(*report);
+  }
 }
 
 void JobService::AnswerInquiry(const Inquiry& inquiry) {
@@ -187,7 +205,11 @@ void JobService::ProposeEntries(std::vector<LogEntry>& entries) {
   if (root == nullptr) return;
   // A step's retention begins at the next tick, which must be taken after its transaction.
   if (const auto tick = serving_clock_.TakeTick(now_)) entries.emplace_back(*tick);
-  std::ranges::move(root->ProposeEntries(), std::back_inserter(entries));
+  for (LogEntry& entry : root->ProposeEntries()) {
+    auto* decision = std::get_if<CallDecided>(&entry);
+    if (decision != nullptr) usage_.AddBusiestResource(decision->outcome.timing, now_);
+    entries.push_back(std::move(entry));
+  }
 }
 
 void JobService::Poll(Duration scheduling_allowance) {
@@ -204,6 +226,7 @@ void JobService::Poll(Duration scheduling_allowance) {
   non_durable_calls_.Poll();
   if (std::exchange(are_waiters_outdated_, false)) notifier_.UpdateWaiters();
   SendReports();
+  ReportUsage();
   SendMessages();
 }
 
@@ -239,6 +262,7 @@ Time JobService::GetNextDeadline() const {
 }
 
 void JobService::AddStatus(ClusterStatus& status) const {
+  status.non_durable_steps = non_durable_steps_;
   for (const Job& job : state_.registry.jobs.GetJobs()) {
     status.jobs.push_back({job.id, job.next_index, job.is_running, job.GetWorld(),
                            job.GetRanks(RankStatus::kAwaited), job.GetRanks(RankStatus::kJoining),

@@ -10,6 +10,7 @@
 #include "control/jobs/report_aggregator.h"
 #include "control/jobs/root_role.h"
 #include "control/jobs/serving_clock.h"
+#include "control/jobs/usage_monitor.h"
 #include "control/plane/cluster_state.h"
 #include "dataplane/transport/transport.h"
 
@@ -48,7 +49,7 @@ class JobService {
   void SendMessages();
   [[nodiscard]] Time GetNextDeadline() const;
   void AddStatus(ClusterStatus& status) const;
-  // Returns the number of messages that have ever arrived.
+  // Returns the number of messages on calls that have ever arrived.
   [[nodiscard]] std::uint64_t GetMessageCount() const { return message_count_; }
   // True if the acknowledgement of an undecided call passes through this machine.
   [[nodiscard]] bool IsRelayingCall() const {
@@ -67,6 +68,7 @@ class JobService {
   void HandleSummary(const StepSummary& summary);
   void AnswerInquiry(const Inquiry& inquiry);
   void SendReports();
+  void ReportUsage();
   // Returns nullptr unless this machine is the serving root.
   [[nodiscard]] RootRole* FindRootRole();
 
@@ -85,6 +87,8 @@ class JobService {
   BroadcastLog broadcasts_;
   std::optional<RootRole> root_;
   ServingClock serving_clock_;
+  UsageMonitor usage_{state_.machine};
+  NonDurableSteps non_durable_steps_;
   // Those of this epoch that arrived before the registry had reached it.
   std::vector<ReceivedMessage> early_messages_;
   std::uint64_t message_count_ = 0;

@@ -145,7 +145,12 @@ bool NonDurableCalls::AdvanceCall(const CallId& id, OpenCall& call, JobState& jo
   StepSummary& summary = EditSummary();
   const auto first_rank = std::ranges::find(job.ranks, RankStatus::kActive, &JobRank::status);
   summary.step_count += first_rank->rank == state_.machine ? 1 : 0;
-  summary.exchange_microseconds += ConvertToMicroseconds(now_ - call.start_time) / job.ranks.size();
+  const Microseconds time = ConvertToMicroseconds(now_ - call.start_time);
+  summary.exchange_microseconds += time / job.ranks.size();
+  StepTiming timing{.total = time, .exchange = time, .last_rank = state_.machine};
+  timing.AddResource(exchange_.ReadCounters().FindBusiest(state_.machine, call.start_counters,
+                                                          now_ - call.start_time));
+  summary.AddTiming(timing);
   summary.AddTokens(call.layer, call.token_count);
   summary.has_refusals |= source.refused_count > 0;
   EndCall(id, call);
@@ -156,6 +161,7 @@ void NonDurableCalls::StartCall(const Job& job, const CallId& id, OpenCall& call
                                 JobState& job_state) {
   if (job.is_running && job.start.value().position >= call.min_start_position) {
     call.start_time = now_;
+    call.start_counters = exchange_.ReadCounters();
     call.start_position = job.start->position;
     return exchange_.StartSource(id, job_state.worker_deadline);
   }

@@ -43,6 +43,7 @@ class NonDurableCalls {
     Time start_time = kNever;
     LogPosition start_position = 0;  // Of the job's start under which it runs.
     std::optional<Failure> failure;
+    ResourceCounters start_counters;
   };
   struct JobState {
     Time worker_deadline{};

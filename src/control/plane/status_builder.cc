@@ -22,7 +22,8 @@ std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
     steps.push_back({outcome->step, outcome->epoch, outcome->layer, outcome->IsCommitted(),
                      outcome->totals.token_count, outcome->totals.refused_count,
                      ConvertToSeconds(std::chrono::microseconds(outcome->timing.total) +
-                                      commit_times.GetDuration(outcome->step))});
+                                      commit_times.GetDuration(outcome->step)),
+                     outcome->timing});
   }
   return steps;
 }

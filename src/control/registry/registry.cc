@@ -30,7 +30,8 @@ struct EntryApplier {
                   registry.decided_step_count);
     ++registry.decided_step_count;
     registry.totals.failed_step_count += entry.outcome.IsCommitted() ? 0 : 1;
-    registry.totals.token_count += entry.outcome.totals.token_count;
+    if (entry.outcome.IsCommitted())
+      registry.totals.token_count += entry.outcome.totals.token_count;
     registry.totals.refused_token_count += entry.outcome.totals.refused_count;
     registry.jobs.GetJob(entry.outcome.call.job).ApplyEntry(entry);
     registry.results.AddOutcome(entry.outcome, registry.jobs);

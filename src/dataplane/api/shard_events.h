@@ -56,6 +56,7 @@ struct CallInspected {
 struct RowsComputed {
   int row_count = 0;
   Duration compute_time{};
+  Duration wait_time{};  // In which they had a batch to answer.
 };
 
 // Follows each change of its fields.

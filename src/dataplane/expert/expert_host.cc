@@ -293,7 +293,15 @@ void ExpertHost::Poll() {
   }
   if (context_.now >= batcher_.GetDeadline()) {
     SendToWorker(EncodeClientMessage(batcher_.EndBatch()));
+    batch_end_id_ = first_request_id_ + requests_.size();
   }
+  RecordWaitTime();
+}
+
+void ExpertHost::RecordWaitTime() {
+  context_.computed_rows.wait_time += context_.now - std::min(wait_start_time_, context_.now);
+  const bool is_waiting = first_request_id_ < batch_end_id_ || !delayed_terms_.empty();
+  wait_start_time_ = is_waiting ? context_.now : kNever;
 }
 
 void ExpertHost::FailOpenRequests() {

@@ -47,6 +47,8 @@ class ExpertHost {
   // The same for the retained requests of a call whose relays are destroyed.
   void CancelRetainedRequests(const CallId& call);
   void Poll();
+  // Updates RowsComputed::wait_time. It must follow each change of the oldest open request.
+  void RecordWaitTime();
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
@@ -120,6 +122,8 @@ class ExpertHost {
   RetainedEntries retained_entries_;
   RangeSet cancelled_ids_;  // Since the previous Poll.
   ExpertBatcher batcher_;
+  std::uint64_t batch_end_id_ = 0;  // The requests below it are in batches.
+  Time wait_start_time_ = kNever;
   std::deque<DelayedTerms> delayed_terms_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "operations/etcd/blocking_store.h"
+#include "operations/monitor/step_limit.h"
 
 namespace hulmesh {
 namespace {
@@ -24,28 +25,9 @@ std::vector<Record> ReadRecords(const std::filesystem::path& path, const History
   return (reader.*list)(filter);
 }
 
-double ConvertMicrosecondsToSeconds(std::int64_t microseconds) {
-  return ConvertToSeconds(std::chrono::microseconds(microseconds));
-}
-
 std::string FormatTime(UnixMilliseconds time) {
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time / std::milli::den),
                      time % std::milli::den);
-}
-
-// Names the party of the longest phase.
-std::string DescribeWait(const StepHistoryRecord& record, std::int64_t start_microseconds) {
-  const StepTiming& timing = record.outcome.timing;
-  const std::array<std::pair<std::int64_t, std::string>, 5> phases{{
-      {start_microseconds, fmt::format("the start of rank {}", timing.last_rank)},
-      {timing.exchange, fmt::format("the links and experts of rank {}'s tokens", timing.last_rank)},
-      {timing.backup, fmt::format("the copies of rank {}'s results", timing.last_rank)},
-      {timing.report, "earlier steps"},
-      {record.commit_microseconds.value_or(0), "etcd"},
-  }};
-  const std::string& party =
-      std::ranges::max_element(phases, {}, [](const auto& phase) { return phase.first; })->second;
-  return timing.has_epoch_change ? "a new epoch and " + party : party;
 }
 
 json ConvertStepToJson(const StepHistoryRecord& record) {
@@ -56,26 +38,20 @@ json ConvertStepToJson(const StepHistoryRecord& record) {
             {"job", outcome.call.job},
             {"call", outcome.call.index},
             {"layer", outcome.layer},
+            {"label", outcome.failure ? outcome.failure->minimum_label : timing.label},
             {"epoch", outcome.epoch},
             {"token_count", outcome.totals.token_count},
             {"refused_count", outcome.totals.refused_count},
             {"step_seconds", ConvertToSeconds(record.GetDuration())},
             {"failure", nullptr},
             {"phase_seconds", nullptr},
+            {"limit", nullptr},
             {"waited_for", nullptr}};
   if (outcome.failure) {
     step["failure"] = outcome.failure->message;
-    return step;
+  } else {
+    step.update(DescribeStepLimit(timing, record.commit_microseconds.value_or(0)));
   }
-  const std::int64_t start_microseconds = std::max<std::int64_t>(
-      0, std::int64_t{timing.total} - timing.exchange - timing.backup - timing.report);
-  step["phase_seconds"] = {
-      {"start", ConvertMicrosecondsToSeconds(start_microseconds)},
-      {"exchange", ConvertMicrosecondsToSeconds(timing.exchange)},
-      {"backup", ConvertMicrosecondsToSeconds(timing.backup)},
-      {"commit", ConvertMicrosecondsToSeconds(std::int64_t{timing.report} +
-                                              record.commit_microseconds.value_or(0))}};
-  step["waited_for"] = DescribeWait(record, start_microseconds);
   return step;
 }
 
@@ -110,16 +86,18 @@ json ReadEventHistory(const std::filesystem::path& state_directory, const Histor
 }
 
 std::string FormatStepHistory(const json& steps) {
-  constexpr auto kRow = "{:<24} {:>9} {:>5} {:>5} {:>8} {:>7} {:>9} ";
-  std::string text = fmt::format(kRow, "time", "step", "job", "layer", "tokens", "refused", "ms") +
-                     "    start  exchange    backup    commit  waited for\n";
+  constexpr auto kRow = "{:<24} {:>9} {:>5} {:>5} {:>6} {:>8} {:>7} {:>9} ";
+  std::string text =
+      fmt::format(kRow, "time", "step", "job", "layer", "label", "tokens", "refused", "ms") +
+      "    start  exchange    backup    commit  waited for\n";
   const auto format_milliseconds = [](double seconds) {
     return fmt::format("{:9.1f}", seconds * std::milli::den);
   };
   for (const json& step : steps) {
-    text += fmt::format(kRow, step["time"].get<std::string>(), step["step"].dump(),
-                        step["job"].dump(), step["layer"].dump(), step["token_count"].dump(),
-                        step["refused_count"].dump(), format_milliseconds(step["step_seconds"]));
+    text +=
+        fmt::format(kRow, step["time"].get<std::string>(), step["step"].dump(), step["job"].dump(),
+                    step["layer"].dump(), step["label"].dump(), step["token_count"].dump(),
+                    step["refused_count"].dump(), format_milliseconds(step["step_seconds"]));
     if (!step["failure"].is_null()) {
       text += fmt::format(" failed: {}\n", EscapeText(step["failure"].get<std::string>()));
       continue;

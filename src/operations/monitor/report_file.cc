@@ -21,13 +21,23 @@ json SelectNumbers(const json& object) {
   return numbers;
 }
 
-json ConvertSteps(const json& steps) {
+json ConvertSteps(const json& steps, const Topology& topology) {
   json converted = json::array();
   for (const json& step : steps) {
     json& fields = converted.emplace_back(SelectNumbers(step));
     fields["step"] = step.at("step").get<StepId>();
     fields["status"] = step.at("status").get<std::string>();
     fields["faults"] = step.at("faults").get<std::vector<std::string>>();
+    for (const char* name : {"limit", "waited_for"}) {
+      if (step.contains(name)) fields[name] = step[name].get<std::string>();
+    }
+    const auto link = step.at("busiest_link").get<LinkId>();
+    if (fields.value("busiest_link_bytes", 0.0) > 0 &&
+        link < static_cast<LinkId>(topology.GetLinkIdCount())) {
+      fields["busiest_link_name"] =
+          fmt::format("{} {} to {}", GetSender(link), FormatDirection(GetPort(link)),
+                      topology.GetEndpoint(link).machine);
+    }
   }
   return converted;
 }
@@ -104,7 +114,7 @@ json ConvertRun(const json& report) {
           {"settings", DescribeSettings(settings, config)},
           {"requested_step_count", settings.at("steps").get<std::uint64_t>()},
           {"errors", report.at("summary").at("errors").get<std::vector<std::string>>()},
-          {"steps", ConvertSteps(steps)},
+          {"steps", ConvertSteps(steps, config.topology)},
           {"summary", SelectNumbers(report.at("summary"))},
           {"link_details", ConvertLinkDetails(report.at("link_details"), config.topology)},
           {"tree", ConvertTree(report.at("sample_tree"), config.topology)}};

@@ -6,6 +6,7 @@
 
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/problems.h"
+#include "operations/monitor/step_limit.h"
 
 namespace hulmesh {
 namespace {
@@ -85,9 +86,31 @@ json DescribeSteps(const std::vector<StepStatus>& steps) {
                             {"status", step.is_committed ? "acknowledged" : "failed"},
                             {"token_count", step.token_count},
                             {"refused_count", step.refused_count},
-                            {"step_seconds", step.seconds}});
+                            {"step_seconds", step.seconds},
+                            {"label", step.timing.label},
+                            {"limit", nullptr},
+                            {"waited_for", nullptr},
+                            {"phase_seconds", nullptr}});
+    if (!step.is_committed) continue;
+    const Duration commit_time =
+        std::chrono::round<Duration>(std::chrono::duration<double>(step.seconds)) -
+        std::chrono::microseconds(step.timing.total);
+    descriptions.back().update(DescribeStepLimit(step.timing, ConvertToMicroseconds(commit_time)));
   }
   return descriptions;
+}
+
+json DescribeNonDurableSteps(const NonDurableSteps& steps) {
+  json slowest;
+  if (steps.recent_slowest.total > 0) {
+    slowest = DescribeStepLimit(steps.recent_slowest, 0);
+    slowest["step_seconds"] = slowest["phase_seconds"]["exchange"];
+  }
+  return {{"non_durable_step_count", steps.step_count},
+          {"non_durable_token_count", steps.token_count},
+          {"non_durable_seconds",
+           ConvertToSeconds(std::chrono::microseconds(steps.total_microseconds))},
+          {"non_durable_recent_step", slowest}};
 }
 
 json DescribeJobs(const std::vector<JobStatus>& jobs) {
@@ -255,6 +278,7 @@ json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   if (snapshot.status) {
     document["state"] = "serving";
     document.update(DescribeStatus(snapshot, *snapshot.status));
+    document.update(DescribeNonDurableSteps(snapshot.status->non_durable_steps));
   } else if (snapshot.has_running_etcd_member &&
              snapshot.deployment.GetLocalMachines(config).empty()) {
     document["state"] = "etcd_only";

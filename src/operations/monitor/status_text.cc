@@ -79,6 +79,32 @@ std::string FormatStepTimes(const json& document) {
       seconds.size());
 }
 
+std::string FormatLimit(std::string_view title, const json& step) {
+  if (step.is_null() || step["waited_for"].is_null()) return "";
+  return fmt::format("Limit      {} ({}): {}\n", title, FormatSeconds(step["step_seconds"]),
+                     GetText(step["waited_for"]));
+}
+
+std::string FormatLimits(const json& document) {
+  const json& steps = document["recent_steps"];
+  std::string text;
+  if (!steps.empty()) {
+    const json& slowest =
+        *std::max_element(steps.begin(), steps.end(), [](const json& left, const json& right) {
+          return left["step_seconds"] < right["step_seconds"];
+        });
+    text = FormatLimit("latest step", steps.back());
+    if (&slowest != &steps.back())
+      text += FormatLimit("slowest, step " + GetText(slowest["step"]), slowest);
+  }
+  const std::uint64_t count = document["non_durable_step_count"];
+  if (count == 0) return text;
+  return fmt::format("{}Steps      {} non-durable, with {} tokens and a mean of {}\n{}", text,
+                     count, GetText(document["non_durable_token_count"]),
+                     FormatSeconds(document["non_durable_seconds"].get<double>() / count),
+                     FormatLimit("a recent non-durable step", document["non_durable_recent_step"]));
+}
+
 std::string FormatPlacement(const json& document) {
   const json& changes = document["placement_changes"];
   const auto latest = std::find_if(changes.rbegin(), changes.rend(),
@@ -149,7 +175,7 @@ std::string FormatStatusText(const json& document) {
   text += fmt::format("Steps      {} decided, {} in flight; {} failed in all\n",
                       get_text("decided_step_count"), get_text("pending_step_count"),
                       get_text("failed_step_count"));
-  text += FormatStepTimes(document);
+  text += FormatStepTimes(document) + FormatLimits(document);
   text += fmt::format("Tokens     {} in all, of which {} refused\n", get_text("token_count"),
                       get_text("refused_token_count"));
   text += FormatPlacement(document);

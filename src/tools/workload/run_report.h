@@ -29,6 +29,9 @@ class RunReport {
   void SetConfigFields(const nlohmann::ordered_json& fields) { config_fields_.update(fields); }
   // Replaces the scenario's placement in `config` and `sample_tree`.
   void SetPlacement(PlacementRows rows);
+  void SetStepFields(std::size_t index, const nlohmann::ordered_json& fields) {
+    steps_.at(index).extra_fields.update(fields);
+  }
   // Adds or replaces fields of the summary.
   void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 

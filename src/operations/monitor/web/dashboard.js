@@ -12,6 +12,7 @@ const MOVE_COLOR = getSeriesColor(2);
 const banner = addPanel("banner", "No live data", "wide banner current");
 const problemPanel = addPanel("problems", "Problems", "wide");
 const showTiles = addTiles();
+const limitPanel = addPanel("limits", "What limits the steps", "wide");
 const stepPanel = addPanel("step-time", "Step time");
 const histogramPanel = addPanel("distribution", "Distribution of link load");
 const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
@@ -26,7 +27,7 @@ const showHistogram = addLoadHistogram(histogramPanel.body);
 const showLayerRatios = addSeriesChart(layerPanel.body, "layer", formatRatio);
 const layerTable = layerPanel.body.appendChild(createElement("div"));
 
-banner.section.hidden = problemPanel.section.hidden = true;
+banner.section.hidden = problemPanel.section.hidden = limitPanel.section.hidden = true;
 stepPanel.note.append("The ideal switch is estimated from the expert counts.");
 histogramPanel.note.append("Bytes over capacity in the latest step, per directed link.");
 heatPanel.note.append("Bytes over capacity in the latest step. Point at a link for its values.");
@@ -94,6 +95,10 @@ function listStatusTiles(status) {
       label: `oldest of ${formatCount(status.pending_step_count)} steps in flight`,
       isAlert: status.problems.some(({ kind }) => kind === "stuck_steps"),
     },
+    ...(status.non_durable_step_count > 0 ? [{
+      value: formatSeconds(status.non_durable_seconds / status.non_durable_step_count),
+      label: `mean of ${formatCount(status.non_durable_step_count)} non-durable steps`,
+    }] : []),
     ...(status.expert_mode === "client" ? [createCountTile(status.absent_workers.length, "absent workers")] : []),
     ...(status.drained_machines.length > 0
       ? [{ value: formatCount(status.drained_machines.length), label: `drained: ${formatList(status.drained_machines, 4)}` }]
@@ -107,6 +112,19 @@ function listStatusTiles(status) {
     { value: formatCount(status.unclaimed_result_count), label: "unclaimed results" },
     { value: formatBytes(status.free_disk_bytes), label: "free disk on this host" },
   ];
+}
+
+function showLimits(steps, nonDurableStep) {
+  const slowestSteps = [...steps].sort((left, right) => right.step_seconds - left.step_seconds).slice(0, 3);
+  const rows = [
+    ...(nonDurableStep === null ? [] : [["recent, non-durable", nonDurableStep]]),
+    ...steps.slice(-1).map((step) => [`${step.step} (latest)`, step]),
+    ...slowestSteps.filter((step) => step !== steps.at(-1)).map((step) => [`${step.step} (slow)`, step]),
+  ];
+  limitPanel.section.hidden = rows.length === 0;
+  updateChildren(limitPanel.note, describeLimits(steps));
+  updateChildren(limitPanel.body, createTable(["step", "label", "time", "waited for"], rows.map(([name, step]) =>
+    [name, step.label ?? MISSING_VALUE, formatSeconds(step.step_seconds), step.waited_for ?? "it failed"])));
 }
 
 function convertLink(link) {
@@ -216,7 +234,10 @@ function showStatus(status) {
   ], listMarkers(steps, status.placement_changes));
   const links = status.links.map(convertLink);
   showHistogram([{ label: status.policy, color: getSeriesColor(0), links }]);
-  drawHeatMap(heatPanel.body, status.shape, status.machine_count, links, status.dead_machines);
+  const latest = steps.findLast((step) => step.status !== "failed");
+  drawHeatMap(heatPanel.body, status.shape, status.machine_count, links, status.dead_machines,
+    { busyShare: (status.busiest_links[0]?.busy_seconds ?? NaN) / latest?.step_seconds, limit: latest?.limit });
+  showLimits(steps, status.non_durable_recent_step);
   showLinks(status);
   showExperts(status);
   showLayers(status);

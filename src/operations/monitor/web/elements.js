@@ -114,6 +114,16 @@ function formatSeconds(seconds) {
     : `${roundToThreeDigits(seconds)} s`;
 }
 
+// Returns a sentence that counts the steps by their limit, the most frequent first.
+function describeLimits(steps) {
+  const names = { cpu: "CPUs", late_rank: "a late rank", commit: "the commit", latency: "round trips", unknown: "links or experts" };
+  const counts = new Map();
+  for (const { limit } of steps) if (limit) counts.set(limit, (counts.get(limit) ?? 0) + 1);
+  const parts = [...counts].sort((left, right) => right[1] - left[1])
+    .map(([limit, count]) => `${names[limit] ?? `a ${limit}`} in ${formatCount(count)}`);
+  return parts.length === 0 ? "" : `Of ${formatCount(steps.length)} steps, the limit was ${parts.join(", ")}. `;
+}
+
 function formatBytes(bytes) {
   const exponent = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
   return `${roundToThreeDigits(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;

@@ -20,6 +20,7 @@ const warningPanel = addPanel("warning", "The runs differ in more than their pol
 const showTiles = addTiles();
 const stepPanel = addPanel("step-time", "Step time against the ideal switch");
 const ratioPanel = addPanel("load-ratio", "Busiest link against the ideal switch");
+const limitPanel = addPanel("limits", "What limits each step", "wide");
 const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
 const linkPanel = addPanel("links", "Busiest links", "wide");
 const histogramPanel = addPanel("distribution", "Distribution of link load");
@@ -29,6 +30,7 @@ const showStepTimes = addSeriesChart(stepPanel.body, "step", formatSeconds);
 const showLoadRatios = addSeriesChart(ratioPanel.body, "step", formatRatio);
 const showHistogram = addLoadHistogram(histogramPanel.body);
 
+let chosenStep = Infinity;
 const description = createElement("span", { style: "flex: 1" });
 // Otherwise the browser restores a selection after Back without an event.
 const runSelector = createElement("select", { id: "run", autocomplete: "off" },
@@ -38,16 +40,21 @@ document.getElementById("controls").append(description,
   createElement("label", runs.length > 1 ? {} : { hidden: "" }, "Run", runSelector),
   createElement("label", {}, "Links in", stepSelector));
 
+// The steps of an interval overlap, so the share of one is undefined.
+function getBusyShare(step) {
+  return step.link_interval_step_count > 1 ? NaN : step.busiest_link_seconds / step.step_seconds;
+}
+
 // Returns one link detail for each interval between two readings of the links' counters. All steps
 // of an interval have its mean bytes.
 function listIntervals({ steps, link_details: linkDetails }) {
   const intervals = [];
   for (let index = 0; index < steps.length;) {
-    const { step: first, link_interval_step_count: count = 1 } = steps[index];
+    const { step: first, link_interval_step_count: count = 1, limit } = steps[index];
     const last = first + count - 1;
     const details = linkDetails.find(({ step }) => step >= first && step <= last);
     const label = count === 1 ? `step ${first}` : `mean of steps ${first}\u2013${last}`;
-    if (details !== undefined) intervals.push({ ...details, label });
+    if (details !== undefined) intervals.push({ ...details, label, limit, busyShare: getBusyShare(steps[index]) });
     index += count;
   }
   return intervals;
@@ -135,6 +142,17 @@ function showBusiestLinks(details) {
       formatPercent(link.capacity), formatRatio(meanLoad > 0 ? getLinkLoad(link) / meanLoad : null)])));
 }
 
+function showLimits({ steps }) {
+  limitPanel.note.replaceChildren(describeLimits(steps));
+  limitPanel.body.replaceChildren(createElement("div", { class: "scrolled" }, createTable(
+    ["step", "time", "busiest link", "bytes", "busy", "waited for"],
+    steps.map((step) => [
+      step.step, formatSeconds(step.step_seconds), step.busiest_link_name ?? MISSING_VALUE,
+      formatBytes(step.busiest_link_bytes ?? 0),
+      Number.isFinite(getBusyShare(step)) ? formatPercent(getBusyShare(step)) : MISSING_VALUE,
+      step.status === "failed" ? "it failed" : step.waited_for ?? MISSING_VALUE]))));
+}
+
 function findSlowestStep({ steps }) {
   const getTime = (step) => step.step_seconds ?? step.busiest_link_bytes;
   return steps.reduce((slowest, step) => (getTime(step) > getTime(slowest) ? step : slowest)).step;
@@ -172,7 +190,7 @@ function showSelectedStep() {
   heatPanel.note.replaceChildren(
     `${selectedRun.label}, ${details.label}: bytes over capacity. Point at a link for its values.`);
   drawHeatMap(heatPanel.body, selectedRun.shape, selectedRun.machine_count, listLinks(details),
-    details.dead_machines);
+    details.dead_machines, details);
   showBusiestLinks(details);
   histogramPanel.note.replaceChildren(`Bytes over capacity per directed link, ${details.label}.`);
   showHistogram(runs.flatMap((run) => run.intervals
@@ -198,9 +216,11 @@ function showSelectedRun() {
     ...achievableSeries], listMarkers(run));
   showTree(run);
   const slowestStep = findSlowestStep(run);
+  showLimits(run);
   stepSelector.replaceChildren(...run.intervals.map(
     ({ step, label }) => new Option(label === `step ${slowestStep}` ? `${label} (slowest)` : label, step)));
-  stepSelector.selectedIndex = run.intervals.length - 1;
+  // If the run lacks the links of the chosen step, an earlier one stands for it.
+  stepSelector.selectedIndex = Math.max(0, run.intervals.findLastIndex(({ step }) => step <= chosenStep));
   showSelectedStep();
 }
 
@@ -221,7 +241,10 @@ comparisonPanel.body.append(createTable(
     formatCount(summary.failed_step_count), formatCount(summary.refused_count),
     formatCount(summary.lost_count)])));
 runSelector.addEventListener("change", showSelectedRun);
-stepSelector.addEventListener("change", showSelectedStep);
+stepSelector.addEventListener("change", () => {
+  chosenStep = Number(stepSelector.value);
+  showSelectedStep();
+});
 showErrors();
 showDifferentSettings();
 showSelectedRun();

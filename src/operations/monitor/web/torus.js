@@ -5,7 +5,8 @@
 const DIRECTIONS = ["+x", "-x", "+y", "-y", "+z", "-z"];
 // Per port: the far end of the link's line, in grid cells. The z links are diagonal.
 const LINK_OFFSETS = [[0.5, 0], [-0.5, 0], [0, -0.5], [0, 0.5], [0.31, -0.31], [-0.31, 0.31]];
-// Cool up to 70% of the highest load, so that the few links that limit a step stand out.
+// Cool up to COOL_FRACTION, so that the few links that limit a step stand out.
+const COOL_FRACTION = 0.7;
 const HEAT_COLORS = [
   [240, 243, 248], [226, 234, 244], [210, 223, 239], [192, 211, 234], [166, 194, 226],
   [128, 168, 214], [240, 150, 50], [150, 18, 48],
@@ -151,23 +152,27 @@ function drawMachine({ cellPixels, locateMachine }, machine, isDead) {
     createSvgElement("text", { class: isDead ? "number alert" : "number", x: labelX, y: labelY }, machine));
 }
 
-function createHeatLegend(layout, maxLoad) {
+function createHeatLegend(layout, maxLoad, busyShare) {
   const gradient = `linear-gradient(90deg, ${HEAT_COLORS.map((color) => `rgb(${color})`)})`;
   return createElement("div", { class: "legend" },
     "0", createElement("div", { class: "ramp", style: `background: ${gradient}` }),
-    createElement("span", { style: "flex: 1" }, formatBytes(maxLoad)),
+    createElement("span", { style: "flex: 1" }, formatBytes(maxLoad), Number.isFinite(busyShare)
+      ? `: busy for the whole step. The busiest link is at ${formatPercent(busyShare)}.` : ""),
     `${layout.legend} Red ring: degraded. Red dashes: down. Red dot: dead machine.`);
 }
 
-function drawHeatMap(container, shape, machineCount, links, deadMachines) {
+// `busyShare` is the part of the step in which the busiest link transmitted. Where that is unknown,
+// colors are relative to that link, and stay cool if the step has another `limit`.
+function drawHeatMap(container, shape, machineCount, links, deadMachines, { busyShare, limit }) {
   const layout = followsGrid(shape, links) ? createGridLayout(shape) : createRingLayout(machineCount, links);
   const liveLinks = links.filter(isLinkLive);
-  const maxLoad = Math.max(1, findMaximum(liveLinks.map(getLinkLoad)));
+  const topFraction = busyShare > 0 ? Math.min(busyShare, 1) : ((limit ?? "link") === "link" ? 1 : COOL_FRACTION);
+  const maxLoad = Math.max(1, findMaximum(liveLinks.map(getLinkLoad))) / topFraction;
   for (const link of links) drawLink(layout, link, maxLoad);
   for (let machine = 0; machine < machineCount; ++machine) {
     drawMachine(layout, machine, deadMachines.includes(machine));
   }
   for (const link of liveLinks) if (link.capacity < 1) drawDegradedMarker(layout, link);
   updateChildren(container,
-    createElement("div", { class: "planes" }, ...layout.drawings), createHeatLegend(layout, maxLoad));
+    createElement("div", { class: "planes" }, ...layout.drawings), createHeatLegend(layout, maxLoad, busyShare));
 }
