@@ -269,6 +269,41 @@ class OverloadTest : public HedgingTestBase {
                                initial_counts.dispatch_record_count) /
            static_cast<double>(token_count_);
   }
+  // Returns the dispatch records over the links of the tokens' smallest trees, without replicas.
+  // Unlike the records of a token, that has no sampling error with few tokens.
+  double MeasureRecordRatio(Duration duration, Duration max_stall_time) {
+    const RunHistory& history = run_->checker.history;
+    const auto run_until_commit = [&] {
+      const std::size_t count = history.GetSteps().size();
+      EXPECT_TRUE(scheduler_.RunUntil([&] { return history.GetSteps().size() > count; }, duration));
+      return std::pair(history.GetSteps().size(), CountLinkBytes().dispatch_record_count);
+    };
+    const auto [begin_step, begin_count] = run_until_commit();
+    RunWithStalls(duration, max_stall_time);
+    const auto [end_step, end_count] = run_until_commit();
+    double link_count = 0;
+    for (std::size_t step = begin_step; step < end_step; ++step) {
+      const SimulatedCall& call = *history.GetCalls(history.GetSteps()[step].outcome.call)[0];
+      for (std::size_t index = 0; index < call.rank_data.size(); ++index) {
+        const std::span experts(call.rank_data[index].input.expert_ids);
+        for (std::size_t slot = 0; slot < experts.size(); slot += 2)
+          link_count += CountTreeLinks(setup_.processes[0].ranks[index], experts.subspan(slot, 2));
+      }
+    }
+    return static_cast<double>(end_count - begin_count) / link_count;
+  }
+  // The smallest tree of three machines spans their coordinates on each ring of four.
+  [[nodiscard]] static int CountTreeLinks(MachineId source, std::span<const ExpertId> experts) {
+    int count = 0;
+    for (const int stride : {1, 4, 16}) {
+      unsigned coordinates = 1U << (source / stride % 4);
+      for (const ExpertId expert : experts) {
+        if (expert != kNoExpert) coordinates |= 1U << ((expert == 0 ? kTarget : 20) / stride % 4);
+      }
+      count += coordinates == 0b0101 || coordinates == 0b1010 ? 2 : std::popcount(coordinates) - 1;
+    }
+    return count;
+  }
   [[nodiscard]] LinkByteCounts CountLinkBytes() const {
     LinkByteCounts counts;
     for (int link = 0; link < setup_.config.topology.GetLinkIdCount(); ++link)
@@ -295,8 +330,8 @@ TEST_F(OverloadTest, LongLinksCauseNoHedgeAndNoEpoch) {
   setup.call_timeout = 60s;
   StartRun(std::move(setup));
   const std::size_t epoch_count = run_->checker.history.GetEpochs().size();
-  const double healthy_count = RunWithStalls(60s, {});
-  EXPECT_LT(RunWithStalls(60s, 60ms), 1.05 * healthy_count);
+  const double healthy_ratio = MeasureRecordRatio(60s, {});
+  EXPECT_LT(MeasureRecordRatio(60s, 60ms), 1.05 * healthy_ratio);
   EXPECT_EQ(run_->checker.history.GetEpochs().size(), epoch_count);
 }
 
