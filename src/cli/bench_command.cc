@@ -8,6 +8,7 @@
 
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
+#include "client/library/status_query.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
 #include "operations/monitor/history.h"
@@ -109,7 +110,7 @@ class BenchCommand {
     flags_.ValidateOutput("--log");
     if (!state_directory_.empty()) {
       const StateDirectory state_directory(state_directory_);
-      const Scenario scenario = flags_.MakeScenario(LoadClusterConfig(state_directory));
+      const Scenario scenario = flags_.MakeScenario(QueryClusterConfig(state_directory));
       return RunOnCluster(state_directory, scenario, *MakeExpertHost(scenario.config), kUndefined);
     }
     Scenario scenario = flags_.MakeScenario();

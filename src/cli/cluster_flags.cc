@@ -205,11 +205,20 @@ void ClusterFlags::SetDefaultPlacement(ClusterConfig& config) const {
   const int replica_count = WasGiven("--replicas")
                                 ? replica_count_
                                 : std::min(config.min_replica_count, config.GetMachineCount());
-  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, replica_count);
+  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, replica_count,
+                                          config.deferred_machines);
 }
 
 void ClusterFlags::FitPlacementToDomains(ClusterConfig& config) const {
-  if (!WasGiven("--placement")) config.placement = SpreadPlacementOverDomains(config);
+  const MachineSet machines = config.GetInitialMachines();
+  const int domain_count = RedundancyRule(config, machines).CountDomains(machines.ToVector());
+  Require(config.min_replica_count <= domain_count,
+          "--min-replicas={} exceeds the {} {} that are not deferred", config.min_replica_count,
+          domain_count, GetFailureDomainName(config));
+  if (!WasGiven("--placement")) {
+    if (!config.deferred_machines.IsEmpty()) SetDefaultPlacement(config);
+    config.placement = SpreadPlacementOverDomains(config);
+  }
   RequireRedundantPlacement(config);
 }
 

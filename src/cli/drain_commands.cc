@@ -152,6 +152,13 @@ class Drainer {
               [&] { return IsSafeToStop(); });
     // Others may have failed during the wait. With too few in service, no copy needs a repair.
     CheckRemainingMachines();
+    // A result whose copies are all on dead machines counts as lost, and not as one to repair.
+    const MachineSet dead_machines = machines_ - status_.members;
+    const std::uint64_t lost_count = status_.result_counts.value().lost_count;
+    Require<Error>(dead_machines.IsEmpty() || lost_count == 0,
+                   "{} results have no live copy, and the dead machines {} may have their last "
+                   "one; start them first, or see `hulmesh results`",
+                   lost_count, dead_machines.ToString());
     const MachineSet holders = machines_ & status_.sole_holders.value();
     Require<Error>(holders.IsEmpty(),
                    "the absent machines {} may have the last copy of unclaimed results; start "
@@ -169,11 +176,9 @@ class Drainer {
 
   [[nodiscard]] bool IsSafeToStop() const {
     const std::optional<ResultCounts>& counts = status_.result_counts;
-    // A result whose copies are all on evicted machines counts as lost, and not as one to repair.
     return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
            (machines_ & status_.required_hosts).IsEmpty() && status_.suspected.IsEmpty() &&
-           counts && counts->repair_count == 0 && status_.sole_holders &&
-           (machines_.IsSubsetOf(status_.members) || counts->lost_count == 0);
+           counts && counts->repair_count == 0 && status_.sole_holders;
   }
 
   [[nodiscard]] bool AreConnected(const MachineSet& machines) const {

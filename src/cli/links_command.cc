@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_registry.h"
+#include "client/library/status_query.h"
 #include "operations/cluster/link_measurement.h"
 
 namespace hulmesh {
@@ -48,7 +49,7 @@ void PrintTable(const ClusterConfig& config, const std::vector<MeasuredLink>& li
 }
 
 int RunMeasure(const MeasureArguments& arguments) {
-  const ClusterConfig config = LoadClusterConfig(arguments.state_directory);
+  const ClusterConfig config = QueryClusterConfig(arguments.state_directory);
   const std::vector<MeasuredLink> links =
       MeasureLinks(arguments.state_directory,
                    std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds)));

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
+#include "client/library/status_query.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
 #include "operations/cluster/host_file.h"
@@ -58,6 +59,20 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const UpArgum
   return config;
 }
 
+// A script that repeats the first command reverts nothing, but its author should know that.
+void WarnOfOverriddenFlags(const StateDirectory& state_directory, const ClusterFlags& flags) {
+  const auto is_given = [&](const LiveSetting& setting) { return flags.WasGiven(setting.flag); };
+  if (std::ranges::none_of(ListLiveSettings(), is_given)) return;
+  const ClusterConfig initial_config = LoadClusterConfig(state_directory);
+  const ClusterConfig config = QueryClusterConfig(state_directory);
+  for (const LiveSetting& setting : ListLiveSettings()) {
+    const std::string value = setting.format_value(config);
+    if (!is_given(setting) || value == setting.format_value(initial_config)) continue;
+    fmt::print(stderr, "hulmesh: warning: {} stays {}, as `hulmesh configure` has set it\n",
+               setting.flag, value);
+  }
+}
+
 int RunUp(const UpArguments& arguments) {
   const Time start = ReadClock();
   const StateDirectory state_directory(arguments.state_directory);
@@ -78,8 +93,12 @@ int RunUp(const UpArguments& arguments) {
   if (!arguments.wiring_file.empty()) {
     options.link_ips = LoadWiringFile(arguments.wiring_file, config.topology);
   }
+  const bool is_creation = !std::filesystem::exists(state_directory.GetConfigPath()) &&
+                           (hosts.empty() || arguments.may_create_cluster);
   const LaunchResult result = StartCluster(state_directory, config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
+  if (options.last_stage == LaunchStage::kServing && !is_creation)
+    WarnOfOverriddenFlags(state_directory, arguments.cluster_flags);
   if (!result.adopted_settings.empty()) {
     fmt::print("adopted the running cluster's {}\n", fmt::join(result.adopted_settings, ", "));
   }

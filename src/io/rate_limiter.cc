@@ -4,13 +4,11 @@
 #include <cmath>
 #include <utility>
 
-#include "base/check.h"
-
 namespace hulmesh {
 
 using Seconds = std::chrono::duration<double>;
 
-RateLimiter::RateLimiter(double bytes_per_second, Time now) : is_unlimited_(bytes_per_second == 0) {
+RateLimiter::RateLimiter(double bytes_per_second, Time now) {
   bucket_->bytes_per_second = bytes_per_second;
   bucket_->credit_bytes = bucket_->ConvertToBytes(kBurst);
   bucket_->update_time = now;
@@ -19,8 +17,6 @@ RateLimiter::RateLimiter(double bytes_per_second, Time now) : is_unlimited_(byte
 void RateLimiter::SetRate(double bytes_per_second, Time now) {
   Bucket& bucket = *bucket_;
   const std::lock_guard lock(bucket.mutex);
-  HULMESH_CHECK(!IsUnlimited() && bytes_per_second > 0, "old rate={} new rate={}",
-                bucket.bytes_per_second, bytes_per_second);
   bucket.AddCredit(now);
   bucket.bytes_per_second = bytes_per_second;
   bucket.credit_bytes = std::min(bucket.credit_bytes, bucket.ConvertToBytes(kBurst));
@@ -32,7 +28,7 @@ std::size_t RateLimiter::GetBudget(std::size_t queued_bytes, Time now) {
   bucket.AddCredit(now);
   SetBacklog(queued_bytes);
   if (queued_bytes == 0) return 0;
-  if (IsUnlimited()) return kMaxBudgetBytes;
+  if (bucket.IsUnlimited()) return kMaxBudgetBytes;
   // Half a batch suffices, so that the links of a process come to share their wake-ups.
   if (bucket.credit_bytes <
       std::min(static_cast<double>(queued_bytes), bucket.ConvertToBytes(kBatch / 2))) {
@@ -48,7 +44,7 @@ void RateLimiter::RecordTransmission(std::size_t frame_bytes) {
   const auto bytes = static_cast<double>(frame_bytes);
   transmitted_bytes_ += frame_bytes;
   SetBacklog(backlog_bytes_ - std::min(backlog_bytes_, frame_bytes));
-  if (IsUnlimited()) return;
+  if (bucket.IsUnlimited()) return;
   bucket.credit_bytes -= bytes;
   busy_time_ += Seconds(bytes / bucket.bytes_per_second);
 }
@@ -60,7 +56,7 @@ Time RateLimiter::GetNextTransmitTime() const {
   const double missing_bytes =
       std::min(static_cast<double>(backlog_bytes_), bucket.ConvertToBytes(kBatch)) -
       bucket.credit_bytes;
-  if (IsUnlimited() || missing_bytes <= 0) return bucket.update_time;
+  if (bucket.IsUnlimited() || missing_bytes <= 0) return bucket.update_time;
   // The extra nanosecond covers rounding errors in the credit.
   return bucket.update_time +
          std::chrono::ceil<Duration>(Seconds(missing_bytes / bucket.bytes_per_second)) +

@@ -33,8 +33,6 @@ class RateLimiter {
   // first.
   void ShareBucket(const RateLimiter& other) { bucket_ = other.bucket_; }
 
-  [[nodiscard]] bool IsUnlimited() const { return is_unlimited_; }
-  // Requires a finite rate, before and after.
   void SetRate(double bytes_per_second, Time now);
 
   // Returns the budget of the next frame, or 0 if the link should wait. The frame may exceed the
@@ -49,6 +47,7 @@ class RateLimiter {
 
  private:
   struct Bucket {
+    [[nodiscard]] bool IsUnlimited() const { return bytes_per_second == 0; }
     [[nodiscard]] double ConvertToBytes(Duration duration) const;
     void AddCredit(Time now);
 
@@ -62,7 +61,6 @@ class RateLimiter {
   // Requires the bucket's lock.
   void SetBacklog(std::size_t byte_count);
 
-  bool is_unlimited_;
   std::shared_ptr<Bucket> bucket_ = std::make_shared<Bucket>();
   std::size_t backlog_bytes_ = 0;
   std::uint64_t transmitted_bytes_ = 0;

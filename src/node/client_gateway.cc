@@ -123,6 +123,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return ForwardToRoot<ApplyPlacementRequest>(connection, body);
     case DrainRequest::kType:
       return ForwardToRoot<DrainRequest>(connection, body);
+    case SettingsRequest::kType:
+      return ForwardToRoot<SettingsRequest>(connection, body);
     case PlacementRequest::kType: {
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
       const PlacementTable& table = state_.registry.placements;

@@ -43,11 +43,11 @@ ControlMessageType GetControlMessageType(ByteView message) {
 
 }  // namespace
 
-NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& options,
+NodeComponents::NodeComponents(const ClusterConfig& initial_config, const NodeOptions& options,
                                NodeEnvironment& node_environment, Disk& disk, Time start_time)
     : environment(node_environment),
       now(start_time),
-      state(config, options.machine, options.incarnation),
+      state(initial_config, options.machine, options.incarnation),
       monitor(config.link_bytes_per_second),
       transport(config, options.machine, transport_adapter),
       router(MakeRouter(config, options.machine)),
@@ -152,6 +152,8 @@ void ControlAdapter::HandleOutcome(const Outcome& outcome) {
 }
 
 void ControlAdapter::HandleRegistryChanged() {
+  if (const double rate = node_.config.link_bytes_per_second; node_.monitor.SetNominalRate(rate))
+    node_.shards.BroadcastInput(plane_input::SetLinkRate{rate});
   UpdateRoutedPlacement(node_);
   node_.exchange.HandleRegistryChanged();
   node_.jobs.HandleRegistryChanged();

@@ -111,7 +111,7 @@ class ClientAdapter final : public ClientChannel {
 
 // The parts of a Node, in the order of their dependencies.
 struct NodeComponents {
-  NodeComponents(const ClusterConfig& config, const NodeOptions& options,
+  NodeComponents(const ClusterConfig& initial_config, const NodeOptions& options,
                  NodeEnvironment& node_environment, Disk& disk, Time start_time);
 
   NodeEnvironment& environment;
@@ -125,6 +125,7 @@ struct NodeComponents {
   ShardAdapter shard_adapter{*this};
   ClientAdapter clients{environment};
   ClusterState state;
+  const ClusterConfig& config = state.config;
   LinkMonitor monitor;
   std::array<Duration, kPortCount> link_busy_times{};
   Transport transport;

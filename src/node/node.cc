@@ -335,19 +335,24 @@ std::uint64_t Node::GetSentStepBytes() const {
 
 std::uint64_t Node::GetEndedStepCount() const { return parts_->state.GetEndedStepCount(); }
 
+const ClusterConfig& Node::GetConfig() const { return parts_->config; }
+
 NodeStatus Node::GetStatus() const {
   const ClusterState& state = parts_->state;
+  const MachineSet absent_machines = state.GetAbsentMachines();
   bool has_all_links = state.is_member;
   for (int port = 0; has_all_links && port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(state.machine, port);
     has_all_links = state.record.IsLive(link) == state.config.topology.HasLink(link) ||
-                    IsOmittedByHoldDown(state, port);
+                    IsOmittedByHoldDown(state, port) ||
+                    absent_machines.Contains(state.config.topology.GetEndpoint(link).machine);
   }
   return {.epoch = state.record.epoch,
           .root = state.record.root,
           .member_count = state.view.members.GetCount(),
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
+          .expected_member_count = state.config.GetMachineCount() - absent_machines.GetCount(),
           .decided_step_count = parts_->state.registry.decided_step_count,
           .open_token_count = GetInlineTokenCount() + parts_->shards.GetPlaneTokenCount(),
           .result_counts = state.IsRoot() ? parts_->store->GetClusterCounts() : std::nullopt,

@@ -89,8 +89,10 @@ struct NodeStatus {
   Epoch epoch = 0;
   MachineId root = kNoMachine;
   int member_count = 0;
-  bool is_serving = false;     // A member of its latest epoch whose log has reached it.
-  bool has_all_links = false;  // Each link is in use in that epoch, or connected and held down.
+  bool is_serving = false;  // A member of its latest epoch whose log has reached it.
+  // Each link is in use in that epoch, is connected and held down, or leads to an absent machine.
+  bool has_all_links = false;
+  int expected_member_count = 0;  // All machines but the absent ones.
   std::uint64_t decided_step_count = 0;
   std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
   std::optional<ResultCounts> result_counts;  // On the root, once all members have counted.
@@ -175,6 +177,8 @@ class Node final : public LinkEndpoint {
   // Part of the status, but cheap enough to call after each Poll.
   [[nodiscard]] std::uint64_t GetEndedStepCount() const;
 
+  // With the changes of `hulmesh configure`. The driver gives the links its nominal rate.
+  [[nodiscard]] const ClusterConfig& GetConfig() const;
   [[nodiscard]] NodeStatus GetStatus() const;
   // The driver records heartbeats that bypass the links, and its own scheduling delays, in it.
   [[nodiscard]] LinkMonitor& GetLinkMonitor();

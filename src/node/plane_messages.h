@@ -30,6 +30,10 @@ struct SetPlacement {
   std::shared_ptr<const Placement> placement;
 };
 
+struct SetLinkRate {
+  double bytes_per_second = 0;  // Nominal, and for all planes together.
+};
+
 struct SetLinkSession {
   Port port = 0;
   std::uint32_t session = 0;  // 0 if the link is down.
@@ -58,10 +62,11 @@ struct SendBackup {
 
 }  // namespace plane_input
 
-using PlaneInput = std::variant<ShardCommand, plane_input::BeginEpoch, plane_input::SetView,
-                                plane_input::SetPlacement, plane_input::SetLinkSession,
-                                plane_input::ExpertReplyBody, plane_input::ExpertCallsEnded,
-                                plane_input::ClientsChecked, plane_input::SendBackup>;
+using PlaneInput =
+    std::variant<ShardCommand, plane_input::BeginEpoch, plane_input::SetView,
+                 plane_input::SetPlacement, plane_input::SetLinkRate, plane_input::SetLinkSession,
+                 plane_input::ExpertReplyBody, plane_input::ExpertCallsEnded,
+                 plane_input::ClientsChecked, plane_input::SendBackup>;
 
 namespace plane_output {
 

@@ -16,6 +16,7 @@ ClusterConfig MakePlaneConfig(ClusterConfig config) {
 ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard_index,
                        MemoryAdmission& memory, Time now, ClientWriter write_to_client)
     : config_(MakePlaneConfig(config)),
+      plane_count_(config.data_thread_count),
       shard_index_(shard_index),
       write_to_client_(std::move(write_to_client)),
       now_(now),

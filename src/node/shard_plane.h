@@ -80,6 +80,9 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   void Apply(const plane_input::BeginEpoch& input);
   void Apply(const plane_input::SetView& input);
   void Apply(plane_input::SetPlacement input);
+  void Apply(const plane_input::SetLinkRate& input) {
+    config_.link_bytes_per_second = input.bytes_per_second / plane_count_;
+  }
   void Apply(const plane_input::SetLinkSession& input);
   void Apply(const plane_input::ExpertReplyBody& input);
   void Apply(const plane_input::ExpertCallsEnded& input);
@@ -94,7 +97,8 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   void ReportState();
   void OutputResults(plane_output::EncodedResults results);
 
-  const ClusterConfig config_;  // With this plane's share of the link rate.
+  ClusterConfig config_;  // With this plane's share of the link rate.
+  const int plane_count_;
   const int shard_index_;
   const ClientWriter write_to_client_;
   Time now_;

@@ -52,6 +52,7 @@ enum class ClientMessageType : std::uint8_t {
   kAwaitOutcomes,
   kExpertCallsEnded,
   kCallsRetired,
+  kSettingsRequest,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -589,6 +590,14 @@ struct DrainRequest {
   MachineSet machines;
   bool is_drained = false;
   HULMESH_FIELDS(request_id, machines, is_drained)
+};
+
+// Answered with a RequestReply once the log has the changes, or has their refusal.
+struct SettingsRequest {
+  static constexpr auto kType = ClientMessageType::kSettingsRequest;
+  std::uint64_t request_id = 0;  // Random, so that the root recognizes a repetition.
+  SettingOverrides changes;
+  HULMESH_FIELDS(request_id, changes)
 };
 
 struct RequestReply {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "topology/live_settings.h"
 #include "topology/placement.h"
 
 // The entries of the decision log that change the placement and the log itself. They are stored in
@@ -72,6 +73,12 @@ struct RetentionAdvanced {
 struct CommitDelayed {
   std::uint32_t microseconds = 0;
   HULMESH_FIELDS(microseconds)
+};
+
+// The complete list, which replaces the previous one.
+struct SettingsChanged {
+  SettingOverrides overrides;
+  HULMESH_FIELDS(overrides)
 };
 
 // The first entry of a cluster that was created with format version 1.

@@ -60,6 +60,8 @@ class BatchingPolicy {
         max_delay_(
             std::min<Seconds>(emulates_links ? kMaxDelay : kMaxRealLinkDelay, 2 * busy_delay_)) {}
 
+  void SetLinkRate(double bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
+
   // Records the bytes that a round received and sent on links. Returns the earliest start of the
   // next round.
   [[nodiscard]] Time FinishRound(std::size_t link_bytes, Time round_start,

@@ -117,6 +117,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     poll_time_ = ReadClock();
     links_.ReportSchedulingDelay(poll_time_);
     node_.Poll(poll_time_);
+    FollowLinkRate();
     // Threads that need no wake-up can work while this one writes to the links. So can the root's
     // own client, while the outcome goes down the spanning tree.
     if (IsPolling() || poll_set_.IsReadable(etcd_.GetEventDescriptor())) SendLocalOutput();
@@ -202,6 +203,17 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.SetDeployment(*deployment);
     etcd_.SetDeployment(*deployment);
     SetHostAddresses(*deployment);
+  }
+
+  void FollowLinkRate() {
+    const double rate = node_.GetConfig().link_bytes_per_second;
+    if (std::exchange(link_rate_, rate) == rate) return;
+    // A thread reads the node's links while it starts.
+    for (DataThread& thread : data_threads_) thread.RunTask([](PlaneLinks& /*links*/) {});
+    links_.SetNominalRate(rate);
+    for (DataThread& thread : data_threads_)
+      thread.RunTask([&](PlaneLinks& links) { links.SetNominalRate(rate, links_); });
+    batching_.SetLinkRate(rate);
   }
 
   // Applies the saved faults of the emulated wires, if the cluster allows faults.
@@ -340,6 +352,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   BatchingPolicy batching_;
   PollingPolicy polling_;
   RunnableTimeMeter runnable_time_;
+  double link_rate_ = config_.link_bytes_per_second;
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
   Time poll_time_{};

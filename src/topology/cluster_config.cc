@@ -175,9 +175,9 @@ std::string_view GetFailureDomainName(const ClusterConfig& config) {
 }
 
 bool IsFixedSetting(std::string_view key) {
-  constexpr std::array<std::string_view, 7> kFixedKeys = {
+  constexpr std::array<std::string_view, 8> kFixedKeys = {
       "topology",    "placement",   "expert_count", "top_k",
-      "hidden_size", "layer_count", "host_indexes"};
+      "hidden_size", "layer_count", "host_indexes", "deferred_machines"};
   return std::ranges::count(kFixedKeys, key) > 0;
 }
 
@@ -209,6 +209,7 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"min_replica_count", config.min_replica_count},
       {"data_thread_count", config.data_thread_count},
       {"host_indexes", config.host_indexes},
+      {"deferred_machines", config.deferred_machines.ToVector()},
       {"rack_indexes", config.rack_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
   return json;
@@ -244,6 +245,8 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     config.min_replica_count = json.value("min_replica_count", 1);
     config.data_thread_count = json.value("data_thread_count", 1);
     json.at("host_indexes").get_to(config.host_indexes);
+    config.deferred_machines =
+        MachineSet(json.value("deferred_machines", std::vector<MachineId>()));
     config.rack_indexes = json.value("rack_indexes", config.rack_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});
     if (version == 1) {

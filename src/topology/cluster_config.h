@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/machine_set.h"
 #include "base/types.h"
 #include "topology/placement.h"
 #include "topology/topology.h"
@@ -51,10 +52,16 @@ struct ClusterConfig {
   std::vector<std::uint16_t> host_indexes;
   // Per machine: the index of its host's rack. Empty unless the host file names several racks.
   std::vector<std::uint16_t> rack_indexes;
+  // Those of the hosts that the host file marks as `deferred`. They are absent until they first
+  // join.
+  MachineSet deferred_machines;
   // Policy::kStaticTree: the encoded price of each LinkId. Empty means equal weights.
   Bytes static_link_prices;
 
   [[nodiscard]] int GetMachineCount() const { return topology.GetMachineCount(); }
+  [[nodiscard]] MachineSet GetInitialMachines() const {
+    return MachineSet::MakeFull(GetMachineCount()) - deferred_machines;
+  }
   // Returns the number of shards with a thread, and a connection on each port, of their own.
   [[nodiscard]] int GetPlaneCount() const { return data_thread_count > 1 ? data_thread_count : 0; }
   // Returns, per machine, the largest unit that fails as a whole: its rack, or else its host. Empty

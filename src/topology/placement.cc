@@ -27,7 +27,8 @@ void ValidateReplicaCount(int machine_count, int expert_count, int replica_count
 
 // Returns `count` distinct machines such that every prefix is spread evenly. Machines at an even
 // distance from machine 0 come first; on a bipartite graph no two of them are adjacent.
-std::vector<MachineId> SelectSpreadMachines(const Topology& topology, int count) {
+std::vector<MachineId> SelectSpreadMachines(const Topology& topology, int count,
+                                            const MachineSet& excluded_machines) {
   constexpr std::int64_t kNeighborCost = std::int64_t{1} << 30;
   constexpr std::int64_t kOddDistanceCost = kNeighborCost * kMaxMachineCount;
   constexpr std::int64_t kSelectedCost = std::numeric_limits<std::int64_t>::max() / 2;
@@ -35,6 +36,7 @@ std::vector<MachineId> SelectSpreadMachines(const Topology& topology, int count)
   for (const int hop_count : ComputeHopCounts(topology, 0)) {
     costs.push_back(hop_count % 2 * kOddDistanceCost);
   }
+  for (const MachineId machine : excluded_machines.ToVector()) costs[machine] = kSelectedCost;
   std::vector<MachineId> machines;
   while (std::ssize(machines) < count) {
     machines.push_back(static_cast<MachineId>(std::ranges::min_element(costs) - costs.begin()));
@@ -151,12 +153,13 @@ std::vector<ExpertId> MakePlacementRow(const HostLists& hosts_by_expert, int mac
   return row;
 }
 
-PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, int replica_count) {
-  const int machine_count = topology.GetMachineCount();
+PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, int replica_count,
+                                   const MachineSet& excluded_machines) {
+  const int machine_count = topology.GetMachineCount() - excluded_machines.GetCount();
   ValidateReplicaCount(machine_count, expert_count, replica_count);
   const int slot_count = expert_count * replica_count;
   const std::vector<MachineId> order =
-      SelectSpreadMachines(topology, std::min(slot_count, machine_count));
+      SelectSpreadMachines(topology, std::min(slot_count, machine_count), excluded_machines);
   std::vector<MachineId> slot_hosts(slot_count);
   for (int slot = 0; slot < slot_count; ++slot) slot_hosts[slot] = order[slot % machine_count];
   // Consecutive machines of `order` are distinct and far apart, which suits the replicas of one
@@ -166,7 +169,7 @@ PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, i
   for (int slot = 0; slot < slot_count; ++slot) {
     hosts_by_expert[slot / replica_count].push_back(slot_hosts[slot]);
   }
-  return {MakePlacementRow(hosts_by_expert, machine_count)};
+  return {MakePlacementRow(hosts_by_expert, topology.GetMachineCount())};
 }
 
 }  // namespace hulmesh

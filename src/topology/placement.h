@@ -56,9 +56,10 @@ class Placement {
 void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added);
 
 // Returns one row with `replica_count` hosts per expert that keeps hosts apart: the checkerboard
-// for 256 experts on 8x8x8.
+// for 256 experts on 8x8x8. `excluded_machines` get no expert.
 [[nodiscard]] PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count,
-                                                 int replica_count);
+                                                 int replica_count,
+                                                 const MachineSet& excluded_machines = {});
 
 // Returns the row that puts each expert on its hosts. It has `slots_per_machine` slots on each
 // machine, or more if the hosts need them.

@@ -109,7 +109,7 @@ void SpreadOverDomains(const RedundancyRule& rule, std::span<const MachineId> ma
 }
 
 PlacementRows SpreadPlacementOverDomains(const ClusterConfig& config) {
-  const MachineSet machines = MachineSet::MakeFull(config.GetMachineCount());
+  const MachineSet machines = config.GetInitialMachines();
   const Placement placement = config.MakePlacement();
   PlacementRows rows;
   for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
@@ -126,6 +126,9 @@ void RequireRedundantPlacement(const ClusterConfig& config) {
   for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
     for (int expert = 0; expert < config.expert_count; ++expert) {
       const std::span<const MachineId> hosts = placement.GetHosts(layer, expert);
+      Require(!HasHostIn(hosts, config.deferred_machines),
+              "expert {} of placement row {} is on machines {}, but {} belong to deferred hosts",
+              expert, layer, fmt::join(hosts, ","), config.deferred_machines.ToString());
       Require(rule.IsSatisfiedBy(hosts),
               "--min-replicas={0} needs each expert on {0} {1}, but expert {2} of placement row "
               "{3} is on {4}: machines {5}",

@@ -26,7 +26,10 @@ int CountMachines(std::array<int, 3> shape) {
 }  // namespace
 
 Topology::Topology(std::string name, std::array<int, 3> shape, std::vector<Endpoint> endpoints)
-    : name_(std::move(name)), shape_(shape), endpoints_(std::move(endpoints)) {
+    : name_(std::move(name)),
+      shape_(shape),
+      storage_(std::make_shared<const std::vector<Endpoint>>(std::move(endpoints))),
+      endpoints_(*storage_) {
   const int machine_count = GetMachineCount();
   Require(endpoints_.size() % kPortCount == 0 && machine_count >= 1 &&
               machine_count <= kMaxMachineCount,
@@ -49,6 +52,11 @@ Topology::Topology(std::string name, std::array<int, 3> shape, std::vector<Endpo
   const auto unreachable = std::ranges::find(hop_counts, -1);
   Require(unreachable == hop_counts.end(), "topology '{}' has no path from machine 0 to machine {}",
           name_, unreachable - hop_counts.begin());
+}
+
+bool Topology::operator==(const Topology& other) const {
+  return name_ == other.name_ && shape_ == other.shape_ &&
+         std::ranges::equal(endpoints_, other.endpoints_);
 }
 
 std::vector<int> ComputeHopCounts(const Topology& topology, MachineId source) {

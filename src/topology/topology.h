@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,12 +40,13 @@ class Topology {
   [[nodiscard]] LinkId GetReverseLink(LinkId link) const {
     return MakeLinkId(endpoints_[link].machine, endpoints_[link].port);
   }
-  bool operator==(const Topology&) const = default;
+  bool operator==(const Topology& other) const;
 
  private:
   std::string name_;
   std::array<int, 3> shape_{};
-  std::vector<Endpoint> endpoints_;
+  std::shared_ptr<const std::vector<Endpoint>> storage_;  // Each node copies its configuration.
+  std::span<const Endpoint> endpoints_;
 };
 
 // Returns the hop count from `source` to each machine, or -1 for an unreachable one.

@@ -567,3 +567,15 @@ def test_down_stops_processes_that_started_concurrently_with_up(
             run_hulmesh("down", "--state-dir", state_directory)
             for process in processes:
                 process.wait(5)
+
+
+def test_only_a_member_with_a_link_is_ready(create_hosts):
+    hosts = create_hosts()
+    hosts.start("a", "--no-wait")
+    wait_until(lambda: "does not serve" in hosts.run("a", "ready", check=False).stderr)
+    hosts.start_all()
+    hosts.assert_refused("a", "machines [1] are not on this host", "ready", "--machine=1")
+    hosts.run("a", "ready", "--timeout=60")
+    for name in "bc":  # Without etcd's quorum, machine 0 stays a member of its latest epoch.
+        hosts.run(name, "down")
+    wait_until(lambda: "has no link" in hosts.run("a", "ready", check=False).stderr)

@@ -52,6 +52,16 @@ def test_down_does_not_take_running_processes_for_stopped_ones(hosts, hulmesh_pa
     hosts.assert_stored(*result)
 
 
+def test_readiness_probe_works_in_another_container(hosts, hulmesh_path, tmp_path):
+    command = [*UNSHARE, hulmesh_path, "ready", "--machine=0", "--state-dir", tmp_path / "a"]
+    wait_until(lambda: subprocess.run(command).returncode == 0)
+    hosts.run("a", "fault", "pause", "--machine=0")
+    assert (
+        "machine 0 does not answer"
+        in subprocess.run(command, capture_output=True, text=True).stderr
+    )
+
+
 def test_rotation_restarts_members_in_containers(hosts, run_hulmesh, tmp_path):
     run_hulmesh("credentials", "--output", tmp_path / "new_keys")
     hosts.rotate("a", "new_keys")

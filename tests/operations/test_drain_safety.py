@@ -30,10 +30,12 @@ def test_evicted_machine_with_the_only_copy_is_not_safe_to_stop(run_hulmesh):
         command = ("drain", "--state-dir", cluster.state_dir, "--machines", 7)
         cluster.inject_fault("pause", machine=7)
         wait_for_member_count(cluster, 7)
-        process = run_hulmesh(*command, "--timeout", 3, check=False)
+        process = run_hulmesh(*command, check=False)
         assert process.returncode != 0 and "safe to stop" not in process.stdout
+        assert "1 results have no live copy" in process.stderr
 
         cluster.inject_fault("resume", machine=7)
+        wait_for_member_count(cluster, 8)
         run_hulmesh(*command)
         cluster.inject_fault("kill", machine=7)
         wait_for_member_count(cluster, 7)

@@ -65,6 +65,13 @@ def test_promises_hold_with_builtin_experts(recorded_history):
         assert checker.counts[name] > 0
 
 
+def test_promises_hold_while_the_cluster_grows_and_its_settings_change(hulmesh_path, tmp_path):
+    settings = {"hosts": 2, "deferred_hosts": 1, "rebalance_slots": 12}
+    history = record_episodes(hulmesh_path, tmp_path, ["settings_change"], **settings)
+    assert list_promises(history) == set()
+    assert "growth" in [episode.kind for episode in history.get_events(Episode)]
+
+
 def test_promises_hold_for_non_durable_jobs(hulmesh_path, tmp_path):
     history = record_episodes(
         hulmesh_path, tmp_path, ["crash", "pause"], window=2, pipelined=True, non_durable_jobs=True

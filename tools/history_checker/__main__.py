@@ -25,6 +25,7 @@ OPTION_HELP = {
     "tokens": "the largest batch of a rank",
     "distinct_tokens": "draw all batches from this many tokens; with 0 each token is new",
     "hosts": "hosts, on loopback addresses; the episodes that lose one need at least 3",
+    "deferred_hosts": "the last of --hosts, which join one by one before the other episodes",
     "clients": "client processes of each host, which divide its ranks",
     "separate_groups": "make each client a group by itself",
     "expert_api": "where the experts run",

@@ -84,6 +84,10 @@ STAGES: dict[str, dict[str, str]] = {
         "changes": f"--torus 4x3x2 --hosts 4 --kinds {CHANGE_KINDS} crash etcd_member",
         "changes_decoding": f"--torus 3x3x2 --hosts 3 {STREAMING_FLAGS} {DECODING_FLAGS} "
         f"--workers 1 --model-id model --kinds {CHANGE_KINDS}",
+        "growth": "--torus 4x3x2 --hosts 4 --deferred-hosts 1 --data-threads 2 "
+        "--rebalance-slots 36 --kinds settings_change host_wiped host_replacement cluster_restart",
+        "growth_workers": f"--torus 4x2x2 --hosts 4 --deferred-hosts 3 {STREAMING_FLAGS} "
+        "--workers 1 --model-id model --rebalance-slots 36 --kinds settings_change crash",
     },
     **{
         name: {name: f"{LARGE_FLAGS} {flags}"}

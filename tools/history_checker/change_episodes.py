@@ -1,5 +1,7 @@
-"""The episodes in which an operator changes a cluster of several hosts, with a crash meanwhile."""
+"""The episodes in which an operator changes a cluster, with a crash meanwhile."""
 
+import ipaddress
+import re
 import shutil
 import time
 from collections.abc import Callable
@@ -20,6 +22,7 @@ START_SECONDS = 1.0
 MOVE_SECONDS = 1.0
 ROTATION_SECONDS = 4.0
 DRAIN_SECONDS = 0.3
+CONFIGURE_SECONDS = 0.05
 STATE_SYNC_SECONDS = 1.5  # A holder syncs the step number of a copy within 0.75 s.
 
 
@@ -34,12 +37,98 @@ def get_name(host: Host) -> str:
 def assign_new_address(host: Host) -> None:
     """Gives the host the next free address in the host file, and an empty disk."""
     path = Path(get_creation_flag(host, "--host-file="))
-    addresses = dict(line.split() for line in path.read_text().splitlines())
-    network = addresses[get_name(host)].rpartition(".")[0]
-    number = max(int(address.rpartition(".")[2]) for address in addresses.values()) + 1
-    addresses[get_name(host)] = f"{network}.{number}"
-    path.write_text("".join(f"{name} {address}\n" for name, address in addresses.items()))
-    shutil.rmtree(host.state_directory)
+    text = path.read_text()
+    address = max(map(ipaddress.IPv4Address, re.findall(r"127\.[\d.]+", text))) + 1
+    name = get_name(host)
+    path.write_text(re.sub(rf"(?m)^{name} [\d.]*", f"{name} {address} ", text))
+    if host.state_directory.exists():
+        shutil.rmtree(host.state_directory)
+
+
+def run_growth(recorder: Recorder, host: Host) -> None:
+    """Adds a deferred host, whose first `up` and processes are killed at random times.
+
+    The running job has no rank there, so it may lose none, and no step may fail.
+    """
+    cluster, pool = recorder.cluster, recorder.pool
+    first_step, nodes = recorder.get_latest_step(), list(pool.ranks)
+    with recorder.record_episode("growth", fault_count=2) as episode:
+        assign_new_address(host)
+        cluster.run_command("up", *host.creation_flags, "--prepare-only", host=host)
+        machines = episode.affected_machines = host.list_indexes("machines")
+        cluster.hosts.append(host)
+        cluster.machine_hosts.update(dict.fromkeys(machines, host))
+        seconds = recorder.random.uniform(0, 2 * START_SECONDS)
+        cluster.interrupt_command(seconds, "up", *host.creation_flags, host=host)
+        cluster.run_command("down", host=host)
+        cluster.create_host(host)
+        recorder.wait_for_status(
+            "the new members", lambda status: set(machines).isdisjoint(status["dead_machines"])
+        )
+        if pool.worker_count > 0:
+            pool.start_worker(machines)
+        if recorder.header.is_rebalancing and not pool.are_clients_hosts:
+            recorder.wait_for_condition(
+                "experts on the new host", lambda: has_experts(cluster, machines)
+            )
+        recorder.wait_for_recovery()
+    steps = [first_step, recorder.get_latest_step()]
+    recorder.fetch_results(steps, nodes, recorder.random.choice(machines))
+
+
+def has_experts(cluster: Cluster, machines: list[int]) -> bool:
+    with cluster.connect([]) as client:
+        rows, machine_count = client.get_placement(), client.settings.machine_count
+    return any(
+        expert >= 0 and slot // (len(row) // machine_count) in machines
+        for row in rows
+        for slot, expert in enumerate(row)
+    )
+
+
+def run_settings_change(recorder: Recorder, episode: Episode) -> None:
+    """Changes all live settings, while the command is killed and a machine is down.
+
+    Each host must then report them, and those of the previous such episode must have lasted.
+    """
+    cluster, header, random = recorder.cluster, recorder.header, recorder.random
+
+    def wait_for_settings(settings: dict[str, str]) -> None:
+        recorder.wait_for_condition(
+            f"the settings {settings}",
+            lambda: all(cluster.get_settings(host) == settings for host in cluster.hosts),
+        )
+
+    def format_flags(settings: dict[str, str]) -> list[str]:
+        return [f"{flag}={value}" for flag, value in settings.items()]
+
+    previous = recorder.settings or cluster.get_settings(cluster.admin_host)
+    wait_for_settings(previous)
+    slot_counts = [0, header.expert_count, 3 * header.expert_count]
+    settings = {
+        "--link-rate": random.choice(["20Mbit", "1Gbit", "unlimited"]),
+        "--rebalance-slots": str(random.choice(slot_counts) if header.is_rebalancing else 0),
+        "--retain-steps": str(header.retained_step_count + random.randrange(64)),
+        "--retain-unclaimed": random.choice(["2h", "never"]),
+    }
+    target = recorder.select_target(episode)
+    cluster.admin_host = random.choice(cluster.hosts)
+    recorder.wait_for_random_phase()
+    seconds = random.uniform(0, CONFIGURE_SECONDS)
+    cluster.interrupt_command(seconds, "configure", *format_flags(settings))
+    with ThreadPoolExecutor(1) as executor:
+        change = executor.submit(cluster.run_command, "configure", *format_flags(settings))
+        time.sleep(random.uniform(0, CONFIGURE_SECONDS))
+        cluster.inject_machine_fault("kill", target)
+        change.result()
+    recorder.wait_for_steps(2)
+    cluster.inject_machine_fault("restart", target)
+    recorder.wait_for_recovery()
+    wait_for_settings(settings)
+    # The other episodes expect the scenario's link rate and rebalancer.
+    restored = {flag: previous[flag] for flag in ("--link-rate", "--rebalance-slots")}
+    cluster.run_command("configure", *format_flags(restored))
+    recorder.settings = settings | restored
 
 
 def run_host_replacement(recorder: Recorder, episode: Episode) -> None:
@@ -194,3 +283,4 @@ CHANGE_EPISODES: dict[str, EpisodeFunction] = {
         "etcd_recovery": run_etcd_recovery,
     }.items()
 }
+CHANGE_EPISODES["settings_change"] = run_settings_change

@@ -206,6 +206,10 @@ class Cluster:
         document.pop("recent_steps", None)
         return document
 
+    def get_settings(self, host: Host) -> dict[str, str]:
+        lines = self._run_program(host, "configure").stdout.splitlines()
+        return dict(line.split() for line in lines)
+
     def save_logs(self, record_directory: Path) -> None:
         """Copies the logs of the hosts, and records their link resets and placements."""
         for host in self.hosts:

@@ -45,6 +45,7 @@ class Recorder:
         self.random = random.Random(self.header.seed)
         self.torus = cluster.torus
         self.faulted_machines: set[int] = set()  # Their links may be held down.
+        self.settings: dict[str, str] = {}  # As `hulmesh configure` has last set them.
 
     def record_status(self) -> dict[str, Any]:
         document = self.cluster.get_status()
@@ -149,7 +150,10 @@ class Recorder:
                 self.wait_for_steps(requires_all_machines=True)
 
     def wait_for_recovery(self) -> None:
-        self.wait_for_status("all members", lambda status: not status["dead_machines"])
+        machines = self.cluster.machine_hosts.keys()
+        self.wait_for_status(
+            "all members", lambda status: machines.isdisjoint(status["dead_machines"])
+        )
         if self.header.expert_api == "streaming":
             self.wait_for_status("all workers", lambda status: not status.get("absent_workers"))
         self.wait_for_steps(requires_all_machines=True)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .change_episodes import run_growth
 from .client_pool import ClientPool
 from .cluster import Cluster, Host, RunAborted
 from .episodes import UNPRIVILEGED_KINDS, run_episode
@@ -45,6 +46,7 @@ class ClientSettings:
 class Scenario(ClientSettings):
     torus: str = "4x3x2"
     hosts: int = 1
+    deferred_hosts: int = 0
     experts: int = 12
     top_k: int = 4
     hidden: int = 128
@@ -117,11 +119,19 @@ def open_recorder(
         pool.kill_workers()
 
 
-def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
+def run_schedule(scenario: Scenario, recorder: Recorder, deferred_hosts: list[Host]) -> None:
     """Runs the episode kinds in shuffled rounds, so that each occurs equally often."""
     deadline = time.monotonic() + scenario.seconds
     recorder.start_job()
     recorder.wait_for_recovery()
+    for host in deferred_hosts:
+        run_growth(recorder, host)
+    if deferred_hosts:  # The next job has the ranks of all hosts.
+        recorder.pool.stop_clients()
+        recorder.pool.kill_workers()
+        recorder.pool.ranks = recorder.torus.machines
+        recorder.start_job()
+        recorder.wait_for_recovery()
     if scenario.non_durable_jobs:
         if scenario.expert_api == "two_call":
             raise ValueError("--non-durable-jobs needs another --expert-api than two_call")
@@ -141,16 +151,18 @@ def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
     recorder.pool.stop_clients()
 
 
-def create_host_flags(program: Path, parent: Path, host_count: int) -> list[list[str]]:
+def create_host_flags(
+    program: Path, parent: Path, host_count: int, initial_count: int
+) -> list[list[str]]:
     """Returns each host's own flags of `up`. Several hosts get loopback addresses."""
     if host_count == 1:
         return [[]]
     network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
     names = [f"host{index}" for index in range(host_count)]
     host_file, keys = parent / "hosts.txt", parent / "keys"
-    host_file.write_text(
-        "".join(f"{name} {network}.{index + 1}\n" for index, name in enumerate(names))
-    )
+    lines = [f"{name} {network}.{index + 1}\n" for index, name in enumerate(names[:initial_count])]
+    lines += [f"{name} deferred\n" for name in names[initial_count:]]
+    host_file.write_text("".join(lines))
     command = [str(program), "credentials", f"--host-file={host_file}", f"--output={keys}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     # Spares and hosts with new disks repeat these flags, so they test a repeated --create too.
@@ -162,21 +174,24 @@ def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -
     """Starts a cluster, records it under faults, saves its logs and removes it."""
     with contextlib.ExitStack() as cleanup:
         parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-")))
-        hosts = []
-        for index, flags in enumerate(create_host_flags(program, parent, scenario.hosts)):
+        hosts, initial_count = [], scenario.hosts - scenario.deferred_hosts
+        host_flags = create_host_flags(program, parent, scenario.hosts, initial_count)
+        for index, flags in enumerate(host_flags):
             directory, volume = parent / str(index), None
             if VOLUME_KINDS.intersection(scenario.kinds):
                 volume = cleanup.enter_context(LoopVolume(directory))
             hosts.append(Host(directory / "state", [*scenario.list_up_flags(), *flags], volume))
         writer = HistoryWriter(record_directory, "recorder")
-        cluster = Cluster(program, hosts, writer, logs_placements=scenario.rebalance_slots > 0)
+        cluster = Cluster(
+            program, hosts[:initial_count], writer, logs_placements=scenario.rebalance_slots > 0
+        )
         cleanup.callback(cluster.stop_hosts)
         cleanup.callback(cluster.save_logs, record_directory)
         cluster.run_on_all_hosts(cluster.create_host)
         with open_recorder(
             scenario, cluster, record_directory, has_external_faults=False
         ) as recorder:
-            run_schedule(scenario, recorder)
+            run_schedule(scenario, recorder, hosts[initial_count:])
 
 
 def record_attached(

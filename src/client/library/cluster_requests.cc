@@ -137,6 +137,17 @@ void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
                             "the drained machines", kIdleTimeout, limits);
 }
 
+void ClusterRequests::ChangeSettings(const SettingOverrides& changes, const RequestLimits& limits) {
+  RequestReply reply;
+  try {
+    reply = SendRequest<RequestReply>(SettingsRequest{GenerateId(), changes}, "the new settings",
+                                      kIdleTimeout, limits);
+  } catch (const Unavailable& error) {
+    throw Unavailable(fmt::format("the settings may still change: {}", error.what()));
+  }
+  Require(reply.error.empty(), "no setting has changed: {}", reply.error);
+}
+
 bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
                                      const std::optional<PlacementBasis>& basis,
                                      bool is_for_drain) {
@@ -268,6 +279,20 @@ FetchedResults ClusterRequests::Fetch(StepId step, MachineId rank, bool is_commi
 }  // namespace hulmesh::internal
 
 namespace hulmesh {
+
+ClusterConfig QueryClusterConfig(const StateDirectory& state_directory) {
+  const ClusterConfig initial_config = LoadClusterConfig(state_directory);
+  ClusterConfig config = initial_config;
+  try {
+    ApplyOverrides(initial_config,
+                   QueryClusterStatus(state_directory.GetRoot(), internal::kMaxStatusRootTimeout)
+                       .setting_overrides,
+                   config);
+  } catch (const Unavailable&) {
+    // A caller that needs the cluster reports that with its own request.
+  }
+  return config;
+}
 
 ClusterStatus QueryClusterStatus(const std::filesystem::path& state_directory, Timeout timeout) {
   return internal::ClusterRequests(state_directory).GetStatus({internal::MakeDeadline(timeout)});

@@ -72,6 +72,7 @@ enum class EventKind : std::uint8_t {
   kWorker,
   kUpgrade,
   kRecovery,
+  kSettings,
 };
 
 struct ClusterEvent {

@@ -14,15 +14,6 @@ namespace {
 constexpr Duration kComputedRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kUnknownRequestTimeout = std::chrono::seconds(15);
 
-const ClientDescription* FindFixedPlacementClient(const Registry& registry,
-                                                  const std::vector<LogEntry>& entries) {
-  for (const LogEntry& entry : entries) {
-    const auto* attachment = std::get_if<ClientAttached>(&entry);
-    if (attachment != nullptr && attachment->client.has_fixed_placement) return &attachment->client;
-  }
-  return registry.jobs.FindFixedPlacementClient();
-}
-
 bool AttachesWorkerWithoutCallback(const LogEntry& entry) {
   const auto* attachment = std::get_if<ClientAttached>(&entry);
   return attachment != nullptr && attachment->client.IsWorkerWithoutCallback();
@@ -35,6 +26,15 @@ std::string DescribeFixedPlacement(const ClientDescription& client) {
 
 }  // namespace
 
+const ClientDescription* FindFixedPlacementClient(const Registry& registry,
+                                                  const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) {
+    const auto* attachment = std::get_if<ClientAttached>(&entry);
+    if (attachment != nullptr && attachment->client.has_fixed_placement) return &attachment->client;
+  }
+  return registry.jobs.FindFixedPlacementClient();
+}
+
 void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacementRequest request,
                                       Time now) {
   deadlines_.try_emplace(request.request_id,
@@ -43,17 +43,24 @@ void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacement
 }
 
 void PlacementCoordinator::AddConfirmation(const Requester& requester, std::uint64_t request_id,
-                                           std::uint64_t unique_id) {
+                                           std::uint64_t unique_id, EntryProposer propose_entries) {
   requests_.push_back({requester, {.request_id = unique_id}, request_id});
   if (registry_.placements.FindResult(unique_id) == nullptr) {
-    unproposed_confirmations_.push_back(unique_id);
+    unproposed_confirmations_.emplace(unique_id, std::move(propose_entries));
   }
 }
 
 void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now,
                                          std::vector<LogEntry>& entries) {
-  for (const std::uint64_t unique_id : std::exchange(unproposed_confirmations_, {})) {
-    entries.emplace_back(PlacementAbandoned{unique_id});
+  for (const auto& [unique_id, propose_entries] : std::exchange(unproposed_confirmations_, {})) {
+    // A repetition may have arrived while the first attempt's transaction was in flight.
+    if (registry_.placements.FindResult(unique_id) != nullptr) continue;
+    try {
+      if (propose_entries) propose_entries(entries);
+      entries.emplace_back(PlacementAbandoned{unique_id});
+    } catch (const InvalidArgument& error) {
+      entries.emplace_back(PlacementAbandoned{unique_id, error.what()});
+    }
   }
   const PlacementTable& table = registry_.placements;
   const bool is_preparing = table.FindPrepared() != nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <vector>
@@ -14,6 +15,10 @@ namespace hulmesh {
 // Part of the error of a change that would take an expert's last serving host.
 inline constexpr const char* kLostHostErrorText = "which do not serve";
 
+// Returns a client that assumes a fixed placement, and is attached or about to be by `entries`.
+[[nodiscard]] const ClientDescription* FindFixedPlacementClient(
+    const Registry& registry, const std::vector<LogEntry>& entries);
+
 // The root's decisions on the placement: it takes one request at a time through its phases, and
 // continues a change that an earlier root has begun. Every answer is a recorded one.
 class PlacementCoordinator {
@@ -23,16 +28,19 @@ class PlacementCoordinator {
     RequestReply message;
   };
 
+  // Appends the entries of a request to those of the next batch, or throws InvalidArgument.
+  using EntryProposer = std::function<void(std::vector<LogEntry>&)>;
+
   // The references must outlive the coordinator.
   PlacementCoordinator(const ClusterConfig& config, const LogLimits& limits,
                        const Registry& registry)
       : config_(config), limits_(limits), registry_(registry) {}
 
   void AddRequest(const Requester& requester, ApplyPlacementRequest request, Time now);
-  // Takes another request that changes nothing, and answers it like one for the current placement:
+  // Takes a request of another kind, and answers it like one for the current placement:
   // once the log has `unique_id`. An evicted root, whose state is outdated, cannot record that.
   void AddConfirmation(const Requester& requester, std::uint64_t request_id,
-                       std::uint64_t unique_id);
+                       std::uint64_t unique_id, EntryProposer propose_entries = {});
   [[nodiscard]] bool HasUnproposedConfirmations() const {
     return !unproposed_confirmations_.empty();
   }
@@ -88,7 +96,7 @@ class PlacementCoordinator {
   const Registry& registry_;
   std::list<Request> requests_;
   Time lost_host_time_ = kNever;  // Since when FinishPreparation has waited.
-  std::vector<std::uint64_t> unproposed_confirmations_;
+  std::map<std::uint64_t, EntryProposer> unproposed_confirmations_;  // By unique id.
   std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
 };
 

@@ -30,9 +30,10 @@ MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& 
   });
 }
 
-bool HasQuorum(const MachineSet& component, const MachineSet& members, int machine_count) {
+bool HasQuorum(const MachineSet& component, const MachineSet& members,
+               const MachineSet& expected_machines) {
   return 2 * (component & members).GetCount() >= members.GetCount() ||
-         2 * component.GetCount() > machine_count;
+         2 * (component & expected_machines).GetCount() > expected_machines.GetCount();
 }
 
 std::optional<LinkId> FindBridgeLink(const Topology& topology, const EpochRecord& record,

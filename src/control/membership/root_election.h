@@ -15,9 +15,11 @@ namespace hulmesh {
                                         const EpochRecord& record, const MachineSet& component);
 
 // Half of the latest `members` suffice, since the side that loses the compare-and-swap has none of
-// the new members. A majority of all machines suffices too, in case the last members never return.
+// the new members. A majority of `expected_machines` suffices too, in case the last members never
+// return. Those omit the absent machines, which would otherwise evict a smaller serving cluster
+// before it has linked to them.
 [[nodiscard]] bool HasQuorum(const MachineSet& component, const MachineSet& members,
-                             int machine_count);
+                             const MachineSet& expected_machines);
 
 // Returns a link to the one machine that connected `component` to the other members of `record`, if
 // `component` has half of the members without that machine. If that machine is alive, its side has

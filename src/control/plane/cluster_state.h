@@ -16,7 +16,8 @@ struct ClusterState {
   // `cluster_config` must outlive the state.
   ClusterState(const ClusterConfig& cluster_config, MachineId local_machine,
                std::uint64_t local_incarnation)
-      : config(cluster_config),
+      : initial_config(cluster_config),
+        config(cluster_config),
         machine(local_machine),
         incarnation(local_incarnation),
         link_states(config.topology, machine, incarnation) {
@@ -26,12 +27,20 @@ struct ClusterState {
   // True for a member whose registry has reached its epoch.
   [[nodiscard]] bool IsServing() const { return is_member && registry.epoch == record.epoch; }
   [[nodiscard]] bool IsRoot() const { return is_member && record.root == machine; }
+  // Returns the deferred machines that have never been members.
+  [[nodiscard]] MachineSet GetAbsentMachines() const {
+    return config.deferred_machines - registry.joined_machines - view.members;
+  }
+  [[nodiscard]] MachineSet GetExpectedMachines() const {
+    return MachineSet::MakeFull(config.GetMachineCount()) - GetAbsentMachines();
+  }
   // Only its changes have a meaning.
   [[nodiscard]] std::uint64_t GetEndedStepCount() const {
     return registry.decided_step_count + non_durable_step_count;
   }
 
-  const ClusterConfig& config;
+  const ClusterConfig& initial_config;
+  ClusterConfig config;  // With the registry's `setting_overrides`. Other threads need a copy.
   const MachineId machine;
   const std::uint64_t incarnation;
   LinkStateDatabase link_states;

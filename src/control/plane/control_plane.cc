@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "control/commit/checkpoint_checks.h"
 #include "control/commit/outcome_archive.h"
+#include "control/commit/settings_change.h"
 #include "control/membership/root_election.h"
 #include "control/plane/suspects.h"
 #include "protocol/limits.h"
@@ -91,7 +92,7 @@ bool ControlPlane::IsNeighborCutOff(Port port) const {
   const Topology& topology = state_.config.topology;
   const MachineSet component = state_.link_states.FindUnsuspectedComponent();
   return !component.Contains(topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine) &&
-         HasQuorum(component, state_.view.members, topology.GetMachineCount());
+         HasQuorum(component, state_.view.members, state_.GetExpectedMachines());
 }
 
 void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, ByteView message) {
@@ -175,6 +176,12 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   if (!message) throw CorruptData("request for the root is truncated");
   if (message->type == DrainRequest::kType) {
     HandleDrainRequest(requester, Decode<DrainRequest>(message->body));
+  } else if (message->type == SettingsRequest::kType) {
+    auto settings = Decode<SettingsRequest>(message->body);
+    placement_coordinator_.AddConfirmation(
+        requester, settings.request_id, settings.request_id,
+        std::bind_front(ProposeSettings, std::cref(state_.initial_config),
+                        std::cref(state_.registry), std::move(settings.changes)));
   } else {
     placement_coordinator_.AddRequest(requester, Decode<ApplyPlacementRequest>(message->body),
                                       now_);
@@ -347,6 +354,7 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
       decision->outcome.timing.decision_time = host_.GetUnixTime();
     }
   }
+  RemoveObsoleteOverrides(state_.initial_config, registry, entries);
   placement_coordinator_.AppendEntries(FindPlacementProgress(), now_, entries);
   if (durability_reports_.FindReport(registry.retention.GetLatestMarker().position) != nullptr) {
     entries.emplace_back(MakeRetentionEntry(limits_, registry));

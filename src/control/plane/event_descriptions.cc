@@ -121,6 +121,12 @@ std::vector<EventDescription> DescribeEntries(const Registry& registry,
       if (abandonment->error.empty()) continue;
       events.push_back({EventKind::kPlacement, LogLevel::kWarning,
                         "a placement is not installed: " + abandonment->error});
+    } else if (const auto* change = std::get_if<SettingsChanged>(&entry)) {
+      for (const SettingOverride& each : change->overrides) {
+        if (std::ranges::count(registry.setting_overrides, each) != 0) continue;
+        events.push_back({EventKind::kSettings, LogLevel::kInfo,
+                          fmt::format("{} is now {}", each.flag, each.value)});
+      }
     } else if (std::holds_alternative<FormatUpgraded>(entry)) {
       events.push_back({EventKind::kUpgrade, LogLevel::kInfo,
                         fmt::format("etcd holds format version {}", kLogFormatVersion)});

@@ -103,7 +103,7 @@ TEST_F(FlappingTest, StalledLinkLeavesTheEpochUntilItDeliversAgain) {
 }
 
 TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
-  config.host_indexes = {0, 1, 1, 0, 0};
+  UpdateConfig([](ClusterConfig& each) { each.host_indexes = {0, 1, 1, 0, 0}; });
   constexpr LinkId kOtherUplink = MakeLinkId(1, 1);
   machines[1]->monitor = LinkMonitor(1e9);
   for (const LinkId link : {MakeLinkId(1, 0), kOtherUplink}) ConnectLink(link);

@@ -82,11 +82,10 @@ bool Leadership::IsCandidate(const MachineSet& component) const {
 }
 
 bool Leadership::HasQuorum(const MachineSet& component) const {
-  const int machine_count = state_.config.GetMachineCount();
   // Directly after an upgrade from format version 1, the registry has members but no record.
   MachineSet members = state_.record.epoch != 0 ? state_.view.members : state_.registry.members;
-  if (members.IsEmpty()) members = MachineSet::MakeFull(machine_count);
-  return hulmesh::HasQuorum(component, members, machine_count);
+  if (members.IsEmpty()) members = state_.config.GetInitialMachines();
+  return hulmesh::HasQuorum(component, members, state_.GetExpectedMachines());
 }
 
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {

@@ -131,6 +131,10 @@ void LogFollower::SendBacklogs() {
 
 void LogFollower::PublishRegistry() {
   checkpoint_ = MakeCheckpoint(state_.registry);
+  if (applied_overrides_ != state_.registry.setting_overrides) {
+    applied_overrides_ = state_.registry.setting_overrides;
+    ApplyOverrides(state_.initial_config, applied_overrides_, state_.config);
+  }
   host_.HandleRegistryChanged();
   if (state_.is_member) host_.SaveCheckpoint(checkpoint_);
 }

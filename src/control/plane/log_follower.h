@@ -51,6 +51,7 @@ class LogFollower : public LogConsumer {
   ControlChannel& channel_;
   ControlHost& host_;
   LogReplica replica_;
+  SettingOverrides applied_overrides_;
   Checkpoint checkpoint_;
   StepTelemetry telemetry_;
   // Set for a child that has subscribed in this epoch: the end of what it has or has been sent.

@@ -152,6 +152,25 @@ TEST_F(MembershipTest, DrainedRootHandsOverAndStaysDrainedAfterRestart) {
   EXPECT_EQ(machines[4]->state.view.drained, drained);
 }
 
+TEST(DeferredMachinesTest, CountTowardAQuorumOnlyOnceTheyHaveJoined) {
+  TestCluster cluster(MakeTorus({8, 1, 1}));
+  cluster.config.deferred_machines = MachineSet({{2, 3, 4, 5, 6, 7}});
+  for (const MachineId machine : {0, 1}) cluster.StartMachine(machine);
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  const Epoch epoch = cluster.ReadHead().epoch;
+  for (MachineId machine = 2; machine < 8; ++machine) cluster.StartMachine(machine);
+  const std::array links{MakeLinkId(1, 0), MakeLinkId(7, 0)};
+  for (const LinkId link : links) cluster.CutLink(link);
+  cluster.RunFor(std::chrono::seconds(30));
+  EXPECT_EQ(cluster.ReadHead().epoch, epoch);
+
+  for (const LinkId link : links) cluster.ConnectLink(link);
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  for (const MachineId machine : {0, 1}) cluster.StopMachine(machine);
+  EXPECT_TRUE(cluster.RunUntilSettled());
+  EXPECT_TRUE(cluster.machines[2]->state.GetAbsentMachines().IsEmpty());
+}
+
 TEST_F(MembershipTest, AnswersDrainRequestsThatArriveDuringAnEpochChange) {
   for (int tick_count = 0; tick_count < 40; ++tick_count) {
     const Epoch first_epoch = machines[4]->state.record.epoch;
@@ -252,7 +271,9 @@ TEST_F(SlabTest, LinkThatOnlyOneEndHasLostLeavesEpochAtOnce) {
 }
 
 TEST_F(SlabTest, MachineOfAnotherHostTakesOverFromRootWhoseHostLostEtcd) {
-  for (int machine = 0; machine < 64; ++machine) config.host_indexes.push_back(machine / 16);
+  UpdateConfig([](ClusterConfig& each) {
+    for (int machine = 0; machine < 64; ++machine) each.host_indexes.push_back(machine / 16);
+  });
   machines_without_store = MachineSet::MakeFull(16);
   due_step_count = 1;
   RunFor(4s);
@@ -267,7 +288,9 @@ TEST_F(SlabTest, MachineOfAnotherHostTakesOverFromRootWhoseHostLostEtcd) {
 }
 
 TEST_F(SlabTest, RestartedMachinesTakeOverFromMembersWhoseHostHasNoEtcd) {
-  for (int machine = 0; machine < 64; ++machine) config.host_indexes.push_back(machine / 32);
+  UpdateConfig([](ClusterConfig& each) {
+    for (int machine = 0; machine < 64; ++machine) each.host_indexes.push_back(machine / 32);
+  });
   machines_without_store = MachineSet::MakeFull(64) - MachineSet::MakeFull(32);
   for (MachineId machine = 0; machine < 32; ++machine) StopMachine(machine);
   RunFor(1s);

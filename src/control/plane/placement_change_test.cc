@@ -29,7 +29,7 @@ class PlacementChangeTest : public testing::Test, public TestCluster {
   }
   // All machines have a worker, and that of machine 3 dies while it loads `reversed_rows_`.
   void LoseWorkerDuringLoad(const std::function<void()>& send_request) {
-    config.expert_mode = ExpertMode::kClient;
+    UpdateConfig([](ClusterConfig& each) { each.expert_mode = ExpertMode::kClient; });
     AttachClient({.id = 1, .serves_experts = true});
     machines[3]->facts.are_experts_loaded = false;
     RunFor(1s);
@@ -123,7 +123,7 @@ TEST_F(PlacementChangeTest, AbandonsComputedChangeIfTheNewHostsWorkerDiesDuringI
 }
 
 TEST_F(PlacementChangeTest, NewRootAbandonsTheRebalancersChangeIfTheNewHostsWorkerDies) {
-  config.rebalance_slot_count = 4;
+  UpdateConfig([](ClusterConfig& each) { each.rebalance_slot_count = 4; });
   const ApplyPlacementRequest request{++last_id, 30000, {{0, 1, 3, 2}}, PlacementBasis{}};
   LoseWorkerDuringLoad([&] {
     machines[0]->control.ForwardToRoot(1, EncodeClientMessage(request));
@@ -139,7 +139,7 @@ TEST_F(PlacementChangeTest, AbandonsComputedChangeThatTakesTheLastReplicaOfOneMo
   const PlacementRows both_models{{0, 1, 2, 3, 0, 1, 2, 3}};
   SendRequest(both_models);
   ASSERT_EQ(WaitForReply(), "");
-  config.expert_mode = ExpertMode::kClient;
+  UpdateConfig([](ClusterConfig& each) { each.expert_mode = ExpertMode::kClient; });
   for (const MachineId job : {1, 2}) {
     const MachineRanges world(job == 1 ? MachineSet({{0, 1}}) : MachineSet({{2, 3}}));
     const ClientDescription worker{job, "", fmt::format("v{}", job), true};

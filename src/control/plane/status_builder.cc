@@ -77,7 +77,9 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                            commit_times.GetDuration(registry.decided_step_count - 1)),
                        .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
                        .required_hosts = registry.placements.GetRequiredHosts(),
-                       .cluster_id = state.cluster_id};
+                       .cluster_id = state.cluster_id,
+                       .absent_machines = state.GetAbsentMachines(),
+                       .setting_overrides = registry.setting_overrides};
   for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
     status.skipped_step_count += range.end - range.begin;
   for (const ModelHosts& model : ListRequiredModels(registry)) {

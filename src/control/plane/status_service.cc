@@ -114,7 +114,7 @@ void StatusService::AnswerLateRequests(Time now) {
 }
 
 bool StatusService::IsQuorum(const MachineSet& component) const {
-  return HasQuorum(component, state_.view.members, state_.config.GetMachineCount());
+  return HasQuorum(component, state_.view.members, state_.GetExpectedMachines());
 }
 
 bool StatusService::HasChildQuery() const {

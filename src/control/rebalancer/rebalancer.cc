@@ -92,7 +92,14 @@ void Rebalancer::UpdateHosts() {
 
 void Rebalancer::Poll(Time now) {
   deadline_ = kNever;
-  if (state_.config.rebalance_slot_count == 0) return;
+  if (std::exchange(slot_count_, state_.config.rebalance_slot_count) !=
+      state_.config.rebalance_slot_count) {
+    // The results for the previous number of slots are obsolete.
+    if (computation_) computation_->stop.request_stop();
+    DiscardTargets();
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+  if (slot_count_ == 0) return request_id_ ? FinishChange(now) : void();
   if (computation_ && computation_->is_done) {
     const std::shared_ptr<Computation> done = std::move(computation_);
     may_have_work_ = true;
@@ -370,7 +377,7 @@ void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) 
   computation->effort = due.effort;
   computation->initial_hosts[due.layer] = GetHosts(due.layer);
   StartComputation(std::move(computation),
-                   [&config = state_.config, due, statistics = std::move(statistics),
+                   [config = state_.config, due, statistics = std::move(statistics),
                     constraints = MakeSearchConstraints(),
                     seed = random_.DrawBits()](const MachineGraph& graph, Computation& result) {
                      result.proposal =

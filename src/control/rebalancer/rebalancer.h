@@ -95,6 +95,7 @@ class Rebalancer {
   const ClusterState& state_;
   DemandSource& collector_;
   RebalancerHost& host_;
+  int slot_count_ = state_.config.rebalance_slot_count;  // As of the latest Poll.
   SplitMix random_;
   std::vector<LayerSchedule> layers_;
   // As of the latest step that has committed, or failed for a worker's model. Machines and workers

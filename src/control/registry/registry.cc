@@ -8,6 +8,7 @@ namespace {
 struct EntryApplier {
   void operator()(const EpochRecord& record) const {
     const MachineSet previous_members = std::exchange(registry.members, record.GetMembers());
+    registry.joined_machines = registry.joined_machines | registry.members;
     registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
     registry.repairs.AddEpoch(registry.epochs.GetLatestRecord(), record);
@@ -93,6 +94,9 @@ struct EntryApplier {
     registry.repairs.ApplyEntry(entry, registry.epochs.GetLatestRecord());
   }
   void operator()(const RepairResumed& /*entry*/) const { registry.repairs.MergePeriods(); }
+  void operator()(const SettingsChanged& entry) const {
+    registry.setting_overrides = entry.overrides;
+  }
   void operator()(const CommitDelayed& /*entry*/) const {}
   void operator()(const RetentionAdvanced& entry) const {
     registry.retention.ApplyEntry(

@@ -21,7 +21,7 @@ using LogEntry =
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
                  MemberOutcomesPinned, JobDispatched, PlacementComputed, RepairCompleted,
-                 RepairResumed>;
+                 RepairResumed, SettingsChanged>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {
@@ -55,6 +55,8 @@ struct Registry {
   // Trailing fields of the snapshot.
   StaticExpertTable static_experts;
   RepairHistory repairs;
+  SettingOverrides setting_overrides;
+  MachineSet joined_machines;  // The members of all epochs.
 
   void ApplyEntry(const LogEntry& entry);
 };

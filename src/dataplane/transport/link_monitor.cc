@@ -89,6 +89,15 @@ void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration inte
   }
 }
 
+bool LinkMonitor::SetNominalRate(double nominal_rate) {
+  if (std::exchange(nominal_rate_, nominal_rate) == nominal_rate) return false;
+  for (Link& link : links_) {
+    link.sample_start.transmitted_bytes = UINT64_MAX;  // The next counters start a sample.
+    link.capacity = 1;
+  }
+  return true;
+}
+
 void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   Link& link = links_[port];
   const InterfaceCounters start = link.sample_start;

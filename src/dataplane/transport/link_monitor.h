@@ -36,6 +36,8 @@ class LinkMonitor {
 
   // `nominal_rate` is in bytes per second, and 0 for unlimited links.
   explicit LinkMonitor(double nominal_rate) : nominal_rate_(nominal_rate) {}
+  // Returns whether the rate has changed.
+  bool SetNominalRate(double nominal_rate);
 
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port) { links_[port].session = 0; }

@@ -13,17 +13,22 @@ EmulatedWire::EmulatedWire(std::unique_ptr<LinkChannel> channel, LinkConnection&
     : channel_(std::move(channel)),
       connection_(connection),
       nominal_rate_(nominal_rate),
-      rate_(nominal_rate),
       latency_(latency),
       limiter_(nominal_rate, now) {}
 
 bool EmulatedWire::SetFraction(double fraction, Time now) {
   is_cut_ = fraction == 0;
   if (is_cut_) return true;
-  rate_ = nominal_rate_ * fraction;
-  if (!limiter_.IsUnlimited()) limiter_.SetRate(rate_, now);
+  fraction_ = fraction;
+  limiter_.SetRate(nominal_rate_ * fraction_, now);
   abandoned_socket_ = {};
   return !has_lost_bytes_;
+}
+
+void EmulatedWire::SetNominalRate(double nominal_rate, Time now) {
+  nominal_rate_ = nominal_rate;
+  limiter_.SetRate(nominal_rate_ * fraction_, now);
+  channel_->SetNominalRate(nominal_rate, now);
 }
 
 void EmulatedWire::ReleaseFrames(Time now) {
@@ -80,7 +85,7 @@ Time EmulatedWire::GetNextDeadline(std::size_t queued_bytes) const {
 
 // A probe cannot measure more than the wire carries, and would only occupy a slowed one.
 std::size_t EmulatedWire::TakeProbeBytes(Time now) {
-  return rate_ == nominal_rate_ ? channel_->TakeProbeBytes(now) : 0;
+  return fraction_ == 1 ? channel_->TakeProbeBytes(now) : 0;
 }
 
 bool EmulatedWire::IsFull() const { return delayed_bytes_ >= kMaxDelayedBytes; }

@@ -27,6 +27,7 @@ class EmulatedWire final : public LinkChannel {
     return delayed_frames_.empty() ? kNever : delayed_frames_.front().release_time;
   }
 
+  void SetNominalRate(double nominal_rate, Time now) override;
   void HandleDisconnection() override;
   void Update(Time now) override;
   [[nodiscard]] std::size_t GetBudget(std::size_t queued_bytes, Time now) override;
@@ -34,7 +35,8 @@ class EmulatedWire final : public LinkChannel {
   [[nodiscard]] Time GetNextDeadline(std::size_t queued_bytes) const override;
 
   [[nodiscard]] Duration GetBusyTime(std::size_t byte_count) const override {
-    return std::max(ComputeTransmitTime(byte_count, rate_), channel_->GetBusyTime(byte_count));
+    return std::max(ComputeTransmitTime(byte_count, nominal_rate_ * fraction_),
+                    channel_->GetBusyTime(byte_count));
   }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
   [[nodiscard]] bool DetectStall(Time now) override { return channel_->DetectStall(now); }
@@ -52,7 +54,7 @@ class EmulatedWire final : public LinkChannel {
   std::unique_ptr<LinkChannel> channel_;
   LinkConnection& connection_;
   double nominal_rate_;
-  double rate_;
+  double fraction_ = 1;  // Of the latest fault other than a cut.
   Duration latency_;
   RateLimiter limiter_;
   std::deque<DelayedFrame> delayed_frames_;

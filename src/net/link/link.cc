@@ -15,7 +15,8 @@ constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
 
 }  // namespace
 
-Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : port_(port) {
+Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now)
+    : port_(port), is_emulated_(config.emulates_links) {
   const double rate = config.link_bytes_per_second;
   if (uses_tcp) {
     auto channel = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links,
@@ -26,9 +27,11 @@ Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : po
     channel_ = std::make_unique<LocalChannel>(connection_, rate);
   }
   const bool is_ideal = rate == 0 && config.link_latency == Duration{} && !config.allow_faults;
-  if (!config.emulates_links || is_ideal) return;
-  auto wire = std::make_unique<EmulatedWire>(std::move(channel_), connection_, rate,
-                                             config.link_latency, now);
+  if (is_emulated_ && !is_ideal) AddWire(rate, config.link_latency, now);
+}
+
+void Link::AddWire(double rate, Duration latency, Time now) {
+  auto wire = std::make_unique<EmulatedWire>(std::move(channel_), connection_, rate, latency, now);
   wire_ = wire.get();
   channel_ = std::move(wire);
 }
@@ -36,6 +39,13 @@ Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : po
 void Link::ShareWire(const Link& node_link) {
   if (wire_ != nullptr) wire_->ShareRate(*node_link.wire_);
   if (tcp_ != nullptr) tcp_->JoinGroup(*node_link.tcp_);
+}
+
+void Link::SetNominalRate(double rate, Time now, const Link* node_link) {
+  channel_->SetNominalRate(rate, now);
+  if (!is_emulated_ || wire_ != nullptr) return;
+  AddWire(rate, /*latency=*/{}, now);
+  if (node_link != nullptr) wire_->ShareRate(*node_link->wire_);
 }
 
 LinkDemand Link::GetDemand() const {

@@ -20,6 +20,8 @@ class Link {
   [[nodiscard]] LinkDemand GetDemand() const;
   // Makes this unused link share the rate of `node_link`, which another thread may use.
   void ShareWire(const Link& node_link);
+  // Keeps the connection. A plane passes the `node_link` of ShareWire, which already has the rate.
+  void SetNominalRate(double rate, Time now, const Link* node_link = nullptr);
   // Replaces any earlier connection, without telling the endpoint, which must know of the new one.
   void Attach(BufferedSocket socket, LinkEndpoint& endpoint, Time now);
   // Ends the connection without telling the endpoint, which may call this.
@@ -66,6 +68,7 @@ class Link {
   [[nodiscard]] std::size_t GetQueuedBytes(const LinkEndpoint& endpoint) const {
     return IsUp() ? endpoint.GetQueuedBytes(port_) + padding_bytes_ : 0;
   }
+  void AddWire(double rate, Duration latency, Time now);
   [[nodiscard]] PortReport ReadSocketCounters() const;
   std::size_t DeliverBytes(ByteView bytes, LinkEndpoint& endpoint) const;
   void Disconnect(LinkEndpoint& endpoint, Time now);
@@ -73,6 +76,7 @@ class Link {
   void QueuePadding(LinkEndpoint& endpoint, std::size_t budget);
 
   Port port_;
+  bool is_emulated_;
   LinkConnection connection_;
   std::unique_ptr<LinkChannel> channel_;
   EmulatedWire* wire_ = nullptr;  // `channel_`, if links are emulated.

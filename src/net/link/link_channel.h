@@ -20,6 +20,8 @@ class LinkChannel {
 
   virtual ~LinkChannel() = default;
 
+  // Takes bytes per second, or 0 for unlimited. The connection stays.
+  virtual void SetNominalRate(double nominal_rate, Time now) = 0;
   // Called before the connection is closed.
   virtual void HandleDisconnection() = 0;
   // Called in each round of the event loop, before anything is written.

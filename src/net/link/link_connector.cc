@@ -155,7 +155,8 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
 
 bool LinkConnector::NeedsDial(Port port, const Demands& demands) const {
   return demands[port] == LinkDemand::kConnect && !dialers_[port].is_active &&
-         IsDialedLink(config_.topology, MakeLinkId(machine_, port));
+         IsDialedLink(config_.topology, MakeLinkId(machine_, port)) &&
+         !addresses_[port]->remote.ip.empty();
 }
 
 void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port,

@@ -57,6 +57,11 @@ void LinkSet::SetFractions(const LinkFractions& fractions) {
   PublishSessions();
 }
 
+void LinkSet::SetNominalRate(double rate) {
+  for (Link& link : links_) link.SetNominalRate(rate, ReadClock());
+  stalls_ = StallMonitor(rate, CountLinks(addresses_), ReadClock(), thread_times_.Read());
+}
+
 void LinkSet::StartMeasurement(Duration duration) {
   for (Link& link : links_) link.StartMeasurement(duration, ReadClock());
 }

@@ -36,7 +36,8 @@ class LinkSet {
   void SetDeployment(const Deployment& deployment);
   // Applies the faults of the emulated wires to the node's connections.
   void SetFractions(const LinkFractions& fractions);
-  // These three are as in Link.
+  // These four are as in Link.
+  void SetNominalRate(double rate);
   void RequestReset(Port port) { links_[port].RequestReset(); }
   void StartMeasurement(Duration duration);
   [[nodiscard]] std::array<PortReport, kPortCount> MakeReports() const;

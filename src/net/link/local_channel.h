@@ -11,6 +11,7 @@ class LocalChannel final : public LinkChannel {
   LocalChannel(LinkConnection& connection, double nominal_rate)
       : connection_(connection), nominal_rate_(nominal_rate) {}
 
+  void SetNominalRate(double nominal_rate, Time /*now*/) override { nominal_rate_ = nominal_rate; }
   void HandleDisconnection() override { splice_sender_.AbandonChunks(); }
   void Update(Time /*now*/) override {}
 

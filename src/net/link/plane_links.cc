@@ -16,6 +16,11 @@ void PlaneLinks::AddConnection(PlaneConnection connection) {
   waiting_connections_[connection.port] = std::move(connection);
 }
 
+void PlaneLinks::SetNominalRate(double rate, const LinkSet& node_links) {
+  for (Port port = 0; port < kPortCount; ++port)
+    links_[port].SetNominalRate(rate, ReadClock(), &node_links.GetLink(port));
+}
+
 void PlaneLinks::SetFractions(const LinkFractions& fractions) {
   for (Port port = 0; port < kPortCount; ++port) {
     FollowSession(port);

@@ -14,7 +14,8 @@ class PlaneLinks {
 
   // The connection waits until the plane knows of its session.
   void AddConnection(PlaneConnection connection);
-  // These two are as in Link.
+  // These three are as in Link.
+  void SetNominalRate(double rate, const LinkSet& node_links);
   void SetFractions(const LinkFractions& fractions);
   void AddToReports(std::array<PortReport, kPortCount>& reports) const;
 

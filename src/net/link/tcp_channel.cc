@@ -26,10 +26,11 @@ TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_
       nominal_rate_(nominal_rate),
       is_emulated_(is_emulated),
       shard_count_(shard_count) {
-  if (nominal_rate_ > 0) estimator_.emplace(nominal_rate_);
+  ResetMeasurements();
 }
 
 void TcpChannel::JoinGroup(const TcpChannel& node_channel) {
+  is_plane_ = true;
   estimator_.reset();
   group_ = node_channel.group_;
   member_ = &group_->AddMember();
@@ -38,14 +39,24 @@ void TcpChannel::JoinGroup(const TcpChannel& node_channel) {
 // What a connection measured before it failed, as in a partition, says nothing about the next one.
 void TcpChannel::HandleDisconnection() {
   member_->SetSocket(nullptr);
-  if (estimator_) {
-    estimator_.emplace(nominal_rate_);
-    group_->rate_fraction = 1;
-    group_->is_congested = false;
-  }
+  ResetMeasurements();
+  replaced_algorithm_.clear();
+}
+
+void TcpChannel::SetNominalRate(double nominal_rate, Time /*now*/) {
+  nominal_rate_ = nominal_rate;
+  if (kernel_queue_bytes_ != 0)
+    LimitUnsentBytes(connection_.socket.GetDescriptor(), static_cast<int>(kMaxKernelQueueBytes));
+  ResetMeasurements();
+}
+
+void TcpChannel::ResetMeasurements() {
   progress_ = ProgressChecker(nominal_rate_);
   kernel_queue_bytes_ = 0;
-  replaced_algorithm_.clear();
+  if (is_plane_) return;
+  estimator_ = nominal_rate_ > 0 ? std::optional(RateEstimator(nominal_rate_)) : std::nullopt;
+  group_->rate_fraction = 1;
+  group_->is_congested = false;
 }
 
 void TcpChannel::Update(Time now) {

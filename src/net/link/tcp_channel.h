@@ -24,6 +24,7 @@ class TcpChannel final : public LinkChannel {
   // Makes this unused channel one of a plane. `node_channel`, on any thread, measures their rate.
   void JoinGroup(const TcpChannel& node_channel);
 
+  void SetNominalRate(double nominal_rate, Time now) override;
   void HandleDisconnection() override;
   void Update(Time now) override;
 
@@ -44,6 +45,7 @@ class TcpChannel final : public LinkChannel {
 
  private:
   [[nodiscard]] double GetRate() const { return nominal_rate_ * group_->rate_fraction; }
+  void ResetMeasurements();
   void MeasureRate();
   void LimitKernelQueue();
   void SelectCongestionControl();
@@ -52,6 +54,7 @@ class TcpChannel final : public LinkChannel {
   double nominal_rate_;
   bool is_emulated_;
   int shard_count_;
+  bool is_plane_ = false;
   std::shared_ptr<TcpConnectionGroup> group_ = std::make_shared<TcpConnectionGroup>();
   TcpConnectionGroup::Member* member_ = &group_->AddMember();
   ProgressChecker progress_{nominal_rate_};

@@ -64,6 +64,16 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
   return deployment;
 }
 
+void RequireInitialEtcdHosts(const ClusterConfig& config, const Deployment& deployment) {
+  for (const MachineId machine : config.deferred_machines.ToVector()) {
+    const int host = GetHostIndex(config, machine);
+    Require(deployment.GetEtcdMembers(host).empty(),
+            "host {} is deferred, but a new cluster needs its etcd member; mark another host with "
+            "`etcd`, and use `hulmesh move-etcd` later",
+            deployment.GetHostName(host));
+  }
+}
+
 void ApplyHostOptions(const LaunchOptions& options, Deployment& deployment) {
   if (!options.link_ips.empty()) deployment.link_ips = options.link_ips;
   deployment.client_group = options.client_group.value_or(deployment.client_group);
@@ -141,7 +151,9 @@ std::vector<std::string> CheckSettingChanges(const StateDirectory& state_directo
             "state directory {} holds a cluster with other {}; delete it with "
             "`hulmesh down --remove`, or use another",
             state_directory.GetRoot().native(), key);
-    Require(is_stopped, "the cluster in {} runs with another {}; stop it with `hulmesh down` first",
+    Require(is_stopped,
+            "the cluster in {} runs with another {}; stop it with `hulmesh down` first, or omit "
+            "the flag and see `hulmesh configure`",
             state_directory.GetRoot().native(), key);
   }
   return keys;
@@ -273,6 +285,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
       is_new ? FindRunningCluster(requested_config, options.credentials_directory, deployment)
              : std::nullopt;
   const ClusterConfig& config = running_config ? *running_config : requested_config;
+  if (is_new && options.may_create_cluster && !running_config)
+    RequireInitialEtcdHosts(config, deployment);
   RequireUnreplacedHost(deployment);
   const bool had_client_group = !deployment.client_group.empty();
   WaitForExitingProcesses(ListPidPaths(state_directory));

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/machine_set.h"
+#include "client/library/status_query.h"
 #include "net/link/link_fault.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_member.h"
@@ -86,7 +87,9 @@ void CheckFaultIsPermitted(const StateDirectory& state_directory, const ClusterC
 std::function<void()> PrepareFaults(const StateDirectory& state_directory,
                                     const std::vector<Fault>& faults,
                                     const std::filesystem::path& executable) {
-  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const bool needs_link_rate = std::ranges::count(faults, FaultKind::kSlowLink, &Fault::kind) > 0;
+  const ClusterConfig config =
+      needs_link_rate ? QueryClusterConfig(state_directory) : LoadClusterConfig(state_directory);
   const Deployment deployment = LoadDeployment(state_directory);
   if (!faults.empty()) RequireOwner(state_directory.GetRoot());
   for (const Fault& fault : faults)

@@ -35,11 +35,14 @@ HostEntry ParseHost(std::string name, std::istream& words) {
       host.ranges[axis] = {range->first, range->second};
     } else if (word == "etcd") {
       host.runs_etcd = true;
+    } else if (word == "deferred") {
+      host.is_deferred = true;
     } else {
       Require(address.empty(), "unexpected word '{}'", word);
       address = word;
     }
   }
+  if (address.empty() && host.is_deferred) return host;
   if (address.empty()) address = host.name;
   host.ip = ResolveHost(address);
   if (!IsIpv6(address) && inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
@@ -130,20 +133,49 @@ std::vector<int> MeasureHostDistances(const ClusterConfig& config, std::size_t h
 // One host comes from each third of the file, since neighbors in the file often share a rack, and
 // is as far as possible from those before it. On a torus they thus lie on a diagonal, in different
 // slabs.
-std::vector<int> SelectDistantHosts(const ClusterConfig& config, int host_count) {
-  std::vector<int> hosts = {0};
+std::vector<int> SelectDistantHosts(const ClusterConfig& config, int line_count) {
+  std::vector<int> candidates(line_count);
+  std::iota(candidates.begin(), candidates.end(), 0);
+  for (const MachineId machine : config.deferred_machines.ToVector())
+    std::erase(candidates, GetHostIndex(config, machine));
+  const auto host_count = static_cast<int>(candidates.size());
+  std::vector<int> hosts = {candidates.front()};
   std::vector<double> proximities(host_count);
   const int member_count = std::min(host_count, kEtcdMemberCount);
   for (int member = 1; member < member_count; ++member) {
-    const std::vector<int> distances = MeasureHostDistances(config, host_count, hosts.back());
-    for (int host = 0; host < host_count; ++host) proximities[host] += 1.0 / (1 + distances[host]);
+    const std::vector<int> distances = MeasureHostDistances(config, line_count, hosts.back());
+    for (int host = 0; host < host_count; ++host)
+      proximities[host] += 1.0 / (1 + distances[candidates[host]]);
     const auto get_position = [&](int third) {
       return proximities.begin() + (third * host_count + member_count - 1) / member_count;
     };
-    hosts.push_back(static_cast<int>(
-        std::min_element(get_position(member), get_position(member + 1)) - proximities.begin()));
+    hosts.push_back(candidates[std::min_element(get_position(member), get_position(member + 1)) -
+                               proximities.begin()]);
   }
   return hosts;
+}
+
+void AssignDeferredMachines(const std::vector<HostEntry>& hosts, ClusterConfig& config) {
+  for (MachineId machine = 0; machine < config.GetMachineCount(); ++machine) {
+    if (hosts[GetHostIndex(config, machine)].is_deferred) config.deferred_machines.Insert(machine);
+  }
+  if (config.deferred_machines.IsEmpty()) return;
+  const MachineSet machines = config.GetInitialMachines();
+  Require(machines.GetCount() >= config.copy_count,
+          "the hosts that are not deferred have {} machines, but --copies={}", machines.GetCount(),
+          config.copy_count);
+  MachineSet unreached = machines;
+  for (std::vector<MachineId> stack{machines.ToVector().front()}; !stack.empty();) {
+    const MachineId machine = stack.back();
+    stack.pop_back();
+    if (machine == kNoMachine || !unreached.Contains(machine)) continue;
+    unreached.Erase(machine);
+    for (Port port = 0; port < kPortCount; ++port)
+      stack.push_back(config.topology.GetEndpoint(MakeLinkId(machine, port)).machine);
+  }
+  Require(unreached.IsEmpty(),
+          "machines {} are connected to the others only through deferred hosts",
+          unreached.ToString());
 }
 
 }  // namespace
@@ -158,6 +190,7 @@ std::vector<HostEntry> ParseHostFile(std::string_view text) {
       HostEntry host = ParseHost(name, words);
       for (const HostEntry& other : hosts) {
         Require(other.name != host.name, "host '{}' is listed twice", name);
+        if (other.ip.empty() || host.ip.empty()) continue;
         Require(IsIpv6(other.ip) == IsIpv6(host.ip),
                 "only one of {} ({}) and {} ({}) has an IPv6 address; use one kind for all hosts",
                 other.name, other.ip, host.name, host.ip);
@@ -225,13 +258,16 @@ void AssignFailureDomains(const std::vector<HostEntry>& hosts, ClusterConfig& co
   // The index of its line identifies a host, so an existing cluster keeps the lines of idle ones.
   const bool is_existing = !config.host_indexes.empty();
   if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology, is_existing);
+  if (!is_existing) AssignDeferredMachines(hosts, config);
   config.rack_indexes = AssignRacks(hosts, config.host_indexes);
   ValidateClusterConfig(config);
 }
 
 std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts) {
   std::vector<std::string> ips;
-  for (const HostEntry& host : hosts) ips.push_back(host.ip);
+  for (const HostEntry& host : hosts) {
+    if (!host.ip.empty()) ips.push_back(host.ip);
+  }
   return ips;
 }
 
@@ -239,15 +275,19 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, const ClusterConf
                           std::string_view local_name, int base_port) {
   const auto local_host = std::ranges::find(hosts, local_name, &HostEntry::name);
   Require(local_host != hosts.end(), "--host='{}' is not in the host file", local_name);
+  Require(!local_host->ip.empty(), "--host={} needs an address in its line of the host file",
+          local_name);
   const auto marked_count = std::ranges::count_if(hosts, &HostEntry::runs_etcd);
   Require(marked_count <= kEtcdMemberCount, "the host file marks {} hosts with `etcd`, at most {}",
           marked_count, kEtcdMemberCount);
   std::vector<int> etcd_hosts;
   for (int index = 0; index < std::ssize(hosts); ++index) {
+    Require(!hosts[index].runs_etcd || !hosts[index].ip.empty(),
+            "host '{}' is marked with `etcd`, and so needs an address", hosts[index].name);
     if (hosts[index].runs_etcd) etcd_hosts.push_back(index);
   }
   if (etcd_hosts.empty()) etcd_hosts = SelectDistantHosts(config, static_cast<int>(hosts.size()));
-  Deployment deployment{.host_ips = ListHostIps(hosts),
+  Deployment deployment{.host_ips = std::vector<std::string>(hosts.size()),
                         .local_host_index = static_cast<int>(local_host - hosts.begin()),
                         .base_port = base_port};
   for (int index = 0; index < std::ssize(hosts); ++index) {

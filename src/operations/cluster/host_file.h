@@ -10,10 +10,11 @@
 
 // A host file has one line per host, and '#' starts a comment:
 //
-//   NAME [ADDRESS] [x=0-3] [y=0-3] [z=0-3] [machines=0-63] [rack=NAME] [etcd]
+//   NAME [ADDRESS] [x=0-3] [y=0-3] [z=0-3] [machines=0-63] [rack=NAME] [etcd] [deferred]
 //
 // The address defaults to the name. The ranges are inclusive and select the host's machines. If no
-// line has any, the hosts get compact blocks of about equal size.
+// line has any, the hosts get compact blocks of about equal size. A cluster is created without its
+// deferred hosts, which need no address until they start.
 namespace hulmesh {
 
 struct HostEntry {
@@ -24,11 +25,12 @@ struct HostEntry {
   };
 
   std::string name;
-  std::string ip;
+  std::string ip;               // Empty for a deferred host whose address is unknown.
   std::array<Range, 4> ranges;  // x, y, z and machine index.
   bool runs_etcd = false;
   std::string rack;
   std::string dns_name;  // Empty for a literal address.
+  bool is_deferred = false;
 };
 
 // All functions throw InvalidArgument, naming the line or the machine.
@@ -44,7 +46,7 @@ struct HostEntry {
 [[nodiscard]] std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
                                                      std::span<const std::uint16_t> host_indexes);
 
-// Sets both in `config`, unless `hosts` is empty.
+// Sets both in `config`, and for a new cluster `deferred_machines`, unless `hosts` is empty.
 void AssignFailureDomains(const std::vector<HostEntry>& hosts, ClusterConfig& config);
 
 [[nodiscard]] std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts);

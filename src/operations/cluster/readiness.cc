@@ -46,18 +46,19 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
   for (Port port = 0; port < kPortCount; ++port) {
     const std::optional<LinkAddresses>& link = addresses[port];
     if (!link || report->ports[port].is_connected) continue;
-    return fmt::format("machine {} has no link to machine {} at {}", machine,
-                       config.topology.GetEndpoint(MakeLinkId(machine, port)).machine,
+    const MachineId neighbor = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    if (config.deferred_machines.Contains(neighbor)) continue;  // The node knows if it is absent.
+    return fmt::format("machine {} has no link to machine {} at {}", machine, neighbor,
                        link->remote.ToString());
   }
   const NodeStatus& status = report->status;
   if (status.epoch == 0) return fmt::format("machine {} has no epoch; is etcd up?", machine);
   if (status.is_serving && status.has_all_links &&
-      status.member_count == config.GetMachineCount()) {
+      status.member_count == status.expected_member_count) {
     return "";
   }
   return fmt::format("machine {} is in epoch {} with {} of {} members, serving={}, all_links={}",
-                     machine, status.epoch, status.member_count, config.GetMachineCount(),
+                     machine, status.epoch, status.member_count, status.expected_member_count,
                      status.is_serving, status.has_all_links);
 }
 
@@ -183,8 +184,9 @@ std::string FindRootCause(const StateDirectory& state_directory, const ClusterCo
     return fmt::format("{}; etcd has no quorum: {}", deficit, cause);
   }
   try {
-    const MachineSet missing = MachineSet::MakeFull(config.GetMachineCount()) -
-                               QueryClusterStatus(state_directory.GetRoot(), 2s).members;
+    const ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), 2s);
+    const MachineSet missing =
+        MachineSet::MakeFull(config.GetMachineCount()) - status.members - status.absent_machines;
     if (missing.IsEmpty()) return readiness.deficit;
     return fmt::format("machines {} are missing", DescribeMachines(config, deployment, missing));
   } catch (const Unavailable&) {

@@ -29,7 +29,7 @@ using PortAddresses = std::array<std::optional<LinkAddresses>, kPortCount>;
 
 // Says where the processes of a cluster listen. ClusterConfig::host_indexes maps machines to hosts.
 struct Deployment {
-  std::vector<std::string> host_ips;
+  std::vector<std::string> host_ips;  // Empty for a deferred host whose address is unknown.
   int local_host_index = 0;
   std::array<int, kEtcdMemberCount> etcd_host_indexes{};
   int base_port = kDefaultBasePort;

@@ -105,7 +105,8 @@ void ApplyRecords(DeploymentRecords& records, Deployment& deployment) {
 
 void RequireStoppedPredecessor(const ClusterConfig& config, const Deployment& deployment,
                                const EtcdGateway& gateway, const std::string& ip) {
-  Require(!IsPredecessorRunning(config, deployment, gateway.GetCredentialsDirectory(), ip),
+  Require(ip.empty() ||
+              !IsPredecessorRunning(config, deployment, gateway.GetCredentialsDirectory(), ip),
           "host {} still runs at {}; drain and stop it before {} takes over",
           deployment.GetHostName(deployment.local_host_index), ip, deployment.GetLocalIp());
 }
@@ -243,7 +244,7 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
   RepairCorruptRecords(records, deployment);  // For a new directory, this only throws.
   ApplyRecords(records, deployment);
   const HostRecord record = records.GetHostRecord(deployment.local_host_index);
-  if (record.generation == 0 || record.ip == deployment.GetLocalIp()) return cluster_config;
+  if (record.ip.empty() || record.ip == deployment.GetLocalIp()) return cluster_config;
   ValidateReplacement(config, deployment, gateway, record.ip);
   const std::vector<std::string> keys = ListChangedSettings(config, cluster_config);
   Require(keys.empty(),

@@ -68,7 +68,7 @@ std::vector<std::string> ListMemberIps(const Deployment& deployment) {
   // certificate. A member can move to any host.
   std::vector<std::string> ips{deployment.GetLocalIp()};
   for (const std::string& host_ip : deployment.host_ips) {
-    const std::string source_ip = FindSourceIp(host_ip);
+    const std::string source_ip = host_ip.empty() ? "" : FindSourceIp(host_ip);
     if (!source_ip.empty() && std::ranges::count(ips, source_ip) == 0) ips.push_back(source_ip);
   }
   return ips;

@@ -57,7 +57,7 @@ json ConvertStepToJson(const StepHistoryRecord& record) {
 
 const char* FormatEventKind(EventKind kind) {
   constexpr std::array kNames{"epoch",  "failed_step", "placement", "link",
-                              "worker", "upgrade",     "recovery"};
+                              "worker", "upgrade",     "recovery",  "settings"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -52,10 +52,15 @@ std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
 std::string DescribeDeadMachines(const json& document) {
   json hosts = json::array();
   for (const json& host : document.value("hosts", json::array())) {
-    if (host["member_count"] < host["machine_count"]) hosts.push_back(host["name"]);
+    if (host["member_count"].get<int>() + host.value("absent_count", 0) < host["machine_count"])
+      hosts.push_back(host["name"]);
   }
   if (hosts.empty()) return "";
-  return fmt::format("machines {} are dead{}", FormatList(document["dead_machines"]),
+  json machines = json::array();
+  std::ranges::set_difference(document["dead_machines"].get<std::vector<int>>(),
+                              document.value("absent_machines", std::vector<int>()),
+                              std::back_inserter(machines));
+  return fmt::format("machines {} are dead{}", FormatList(machines),
                      document["hosts"].size() > 1 ? ", on " + FormatList(hosts) : "");
 }
 

@@ -61,6 +61,7 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
     // Nothing reaches a suspected machine, so every view counts it as dead.
     status.members = status.members - status.suspected;
     if (!status.suspected.IsEmpty()) status.result_counts.reset();
+    ApplyOverrides(ClusterConfig(snapshot.config), status.setting_overrides, snapshot.config);
     if (status.placement_version != 0) {
       snapshot.config.placement = requests.GetPlacement({internal::MakeDeadline(timeout)}).rows;
     }

@@ -15,7 +15,7 @@ namespace hulmesh {
 
 // What is known about a cluster at one moment.
 struct Snapshot {
-  ClusterConfig config;  // With the placement in use.
+  ClusterConfig config;  // With the placement and the settings in use.
   Deployment deployment;
   std::uint64_t free_disk_bytes = 0;    // On the fullest file system of this host's state.
   std::uint64_t free_result_bytes = 0;  // The part of them that results may take.

@@ -130,7 +130,7 @@ json DescribeJobs(const std::vector<JobStatus>& jobs) {
   return descriptions;
 }
 
-json DescribeHosts(const Snapshot& snapshot, const MachineSet& members) {
+json DescribeHosts(const Snapshot& snapshot, const ClusterStatus& status) {
   const std::size_t host_count = snapshot.deployment.host_ips.size();
   std::vector<MachineSet> machines(host_count);
   for (MachineId machine = 0; machine < snapshot.config.GetMachineCount(); ++machine) {
@@ -138,9 +138,11 @@ json DescribeHosts(const Snapshot& snapshot, const MachineSet& members) {
   }
   json descriptions = json::array();
   for (int index = 0; index < std::ssize(machines); ++index) {
-    descriptions.push_back({{"name", snapshot.deployment.GetHostName(index)},
-                            {"machine_count", machines[index].GetCount()},
-                            {"member_count", (machines[index] & members).GetCount()}});
+    descriptions.push_back(
+        {{"name", snapshot.deployment.GetHostName(index)},
+         {"machine_count", machines[index].GetCount()},
+         {"member_count", (machines[index] & status.members).GetCount()},
+         {"absent_count", (machines[index] & status.absent_machines).GetCount()}});
   }
   return descriptions;
 }
@@ -222,7 +224,8 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
       {"unresponsive_machines", status.unresponsive_machines.ToVector()},
-      {"hosts", DescribeHosts(snapshot, members)},
+      {"hosts", DescribeHosts(snapshot, status)},
+      {"absent_machines", status.absent_machines.ToVector()},
       {"jobs", DescribeJobs(status.jobs)},
       {"placement_version", status.placement_version},
       {"is_loading_placement", status.is_loading_placement},

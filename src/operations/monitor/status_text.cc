@@ -164,6 +164,9 @@ std::string FormatStatusText(const json& document) {
 
   text += fmt::format("Members    {} of {} in epoch {}, root {}\n", get_text("member_count"),
                       get_text("machine_count"), get_text("epoch"), get_text("root"));
+  if (!document["absent_machines"].empty()) {
+    text += fmt::format("Absent     {}\n", FormatList(document["absent_machines"]));
+  }
   if (!document["drained_machines"].empty()) {
     text += fmt::format("Drained    {}\n", FormatList(document["drained_machines"]));
   }

@@ -16,10 +16,11 @@ constexpr int kMaxFullDiskCount = 8;
 }  // namespace
 
 HolderPolicy::HolderPolicy(const ClusterConfig& config)
-    : config_(config),
-      configured_counts_(CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())) {}
+    : config_(config), configured_counts_(CountDomains(config.GetInitialMachines().ToVector())) {}
 
-void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained) {
+void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained,
+                              const MachineSet& joined_machines) {
+  configured_counts_ = CountDomains((config_.GetInitialMachines() | joined_machines).ToVector());
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());

@@ -25,7 +25,9 @@ class HolderPolicy {
   explicit HolderPolicy(const ClusterConfig& config);
 
   // Drained members hold no copies, unless too few others are left.
-  void SetMembers(const MachineSet& members, const MachineSet& drained);
+  // Deferred machines count as configured only once they are among `joined_machines`.
+  void SetMembers(const MachineSet& members, const MachineSet& drained,
+                  const MachineSet& joined_machines = {});
   // Returns `holders` without the drained members that are to hold no copies.
   [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   // Both compare with what the cluster is configured for, and with what its members allow.
@@ -61,7 +63,7 @@ class HolderPolicy {
                                                       const DomainCounts& expected_counts) const;
 
   const ClusterConfig& config_;
-  const DomainCounts configured_counts_;
+  DomainCounts configured_counts_;
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};

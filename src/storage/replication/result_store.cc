@@ -264,7 +264,8 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void UpdateHolderPolicy() {
-    policy_.SetMembers(peers_.GetMemberSet(), registry_.epochs.GetLatestRecord().drained);
+    policy_.SetMembers(peers_.GetMemberSet(), registry_.epochs.GetLatestRecord().drained,
+                       registry_.joined_machines);
   }
 
   void OpenLog() {

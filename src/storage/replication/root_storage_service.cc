@@ -8,16 +8,7 @@ namespace hulmesh {
 
 RootStorageService::RootStorageService(const ClusterConfig& config, const Registry& registry,
                                        StorePeers& peers)
-    : config_(config),
-      registry_(registry),
-      peers_(peers),
-      limits_{static_cast<std::uint32_t>(config.GetRetainedStepCount(false)),
-              static_cast<std::uint32_t>(config.GetRetainedStepCount(true))} {
-  if (config.unclaimed_retention) {
-    limits_.unclaimed_milliseconds =
-        std::chrono::ceil<std::chrono::milliseconds>(*config.unclaimed_retention).count();
-  }
-}
+    : config_(config), registry_(registry), peers_(peers) {}
 
 void RootStorageService::EndEpoch() {
   inventoried_members_ = {};
@@ -71,8 +62,13 @@ void RootStorageService::HandleRegistryChanged() {
 }
 
 void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
-  ResultRetentionUpdated entry{limits_};
-  bool is_needed = registry_.results.GetLimits() != limits_;
+  ResultRetentionUpdated entry{{static_cast<std::uint32_t>(config_.GetRetainedStepCount(false)),
+                                static_cast<std::uint32_t>(config_.GetRetainedStepCount(true))}};
+  if (config_.unclaimed_retention) {
+    entry.limits.unclaimed_milliseconds =
+        std::chrono::ceil<std::chrono::milliseconds>(*config_.unclaimed_retention).count();
+  }
+  bool is_needed = registry_.results.GetLimits() != entry.limits;
   for (Release& release : releases_) {
     if (release.update_count) continue;
     release.update_count = registry_.results.GetUpdateCount() + 1;

@@ -42,7 +42,6 @@ class RootStorageService {
   const ClusterConfig& config_;
   const Registry& registry_;
   StorePeers& peers_;
-  RetentionLimits limits_;
   MachineSet inventoried_members_;
   RangeSet decided_skipped_steps_;
   std::map<MachineId, CountReport> reports_;

@@ -91,6 +91,13 @@ class TestCluster {
         checkpoints(machines.size()),
         errors(machines.size()) {}
 
+  // A running machine has a copy of `config`.
+  void UpdateConfig(const std::function<void(ClusterConfig&)>& update) {
+    update(config);
+    for (const std::unique_ptr<Machine>& machine : machines) {
+      if (machine) update(machine->state.config);
+    }
+  }
   void StartAllMachines() {
     for (std::size_t id = 0; id < machines.size(); ++id) StartMachine(id);
   }

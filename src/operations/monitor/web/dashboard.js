@@ -84,7 +84,7 @@ function listStatusTiles(status) {
     {
       value: `${status.member_count} / ${status.machine_count}`,
       label: `members in epoch ${status.epoch}`,
-      isAlert: status.dead_machines.length > 0,
+      isAlert: status.dead_machines.length > status.absent_machines.length,
     },
     {
       value: formatSeconds(status.recent_steps.at(-1)?.step_seconds),

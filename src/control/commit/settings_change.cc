@@ -1,0 +1,30 @@
+#include "control/commit/settings_change.h"
+
+#include "control/commit/placement_coordinator.h"
+
+namespace hulmesh {
+
+void ProposeSettings(const ClusterConfig& initial_config, const Registry& registry,
+                     const SettingOverrides& changes, std::vector<LogEntry>& entries) {
+  const SettingOverrides* previous = &registry.setting_overrides;
+  for (const LogEntry& entry : entries) {
+    if (const auto* change = std::get_if<SettingsChanged>(&entry)) previous = &change->overrides;
+  }
+  SettingsChanged entry{MergeOverrides(initial_config, *previous, changes)};
+  ClusterConfig config = initial_config;
+  ApplyOverrides(initial_config, entry.overrides, config);
+  if (const ClientDescription* client = FindFixedPlacementClient(registry, entries)) {
+    Require(config.rebalance_slot_count == 0,
+            "--rebalance-slots={} would move experts, but {} assumes a fixed placement",
+            config.rebalance_slot_count, client->process);
+  }
+  entries.emplace_back(std::move(entry));
+}
+
+void RemoveObsoleteOverrides(const ClusterConfig& initial_config, const Registry& registry,
+                             std::vector<LogEntry>& entries) {
+  SettingsChanged entry{MergeOverrides(initial_config, registry.setting_overrides)};
+  if (entry.overrides != registry.setting_overrides) entries.emplace_back(std::move(entry));
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,133 @@
+"""`hulmesh configure` changes settings while the cluster serves."""
+
+import time
+
+import pytest
+
+import hulmesh
+from hosts_support import run_in_parallel
+from python_support import (
+    assert_results_equal,
+    define_cluster_fixture,
+    list_expert_sets,
+    make_batch,
+    make_batches,
+    start_small_cluster,
+    wait_until,
+)
+
+cluster = define_cluster_fixture("module")
+
+
+def parse_settings(process):
+    return dict(line.split() for line in process.stdout.splitlines())
+
+
+@pytest.fixture
+def configure(run_hulmesh):
+    def run_configure(cluster, *flags, **options):
+        return run_hulmesh("configure", "--state-dir", cluster.state_dir, *flags, **options)
+
+    return run_configure
+
+
+@pytest.mark.parametrize(
+    ("flag", "cause"),
+    [
+        ("--link-rate=fast", "--link-rate='fast'"),
+        ("--link-rate=10kbit", "below 1Mbit"),
+        ("--rebalance-slots=3", "each of 16 experts"),
+        ("--rebalance-slots=1.5", "not a 32-bit integer"),
+        ("--retain-steps=-1", "outside [0, 65536]"),
+        ("--copies=3", "--copies"),
+    ],
+)
+def test_invalid_value_changes_nothing(cluster, configure, flag, cause):
+    settings = parse_settings(configure(cluster))
+    process = configure(cluster, "--retain-unclaimed=2h", flag, check=False)
+    assert process.returncode != 0 and cause in process.stderr
+    assert parse_settings(configure(cluster)) == settings
+
+
+def test_retention_changes_at_once(configure):
+    with start_small_cluster(retain_steps=2) as cluster, cluster.connect([0]) as client:
+        configure(cluster, "--retain-steps=20")
+        batches = make_batches(client, 5)
+        steps = [client.exchange(batches).step for _ in range(10)]
+        assert_results_equal({0: client.fetch(steps[0], 0)}, batches)
+        configure(cluster, "--retain-steps=1")
+
+        def has_expired():
+            try:
+                client.fetch(steps[0], 0)
+            except hulmesh.ResultExpired:
+                return True
+            return False
+
+        wait_until(has_expired)
+
+
+def test_rebalancer_starts_shrinks_and_stops(configure):
+    with start_small_cluster(hidden=512, layers=1) as cluster, cluster.connect([0, 7]) as client:
+        with cluster.connect([1], fixed_placement=True):
+            process = configure(cluster, "--rebalance-slots=24", check=False)
+            assert process.returncode == 1 and "assumes a fixed placement" in process.stderr
+        wait_until(lambda: configure(cluster, "--rebalance-slots=24", check=False).returncode == 0)
+        with pytest.raises(hulmesh.Error, match="--rebalance-slots 24"):
+            cluster.connect([1], fixed_placement=True)
+        batches = make_batches(client, 500)
+        for _, topk_idx, _ in batches.values():
+            topk_idx[:, 0], topk_idx[:, 1:] = 5, topk_idx[:, 1:] % 5
+
+        def count_replicas_after_step():
+            assert_results_equal(client.exchange(batches), batches)
+            return sum(map(len, list_expert_sets(client)))
+
+        wait_until(lambda: count_replicas_after_step() > 16)
+        configure(cluster, "--rebalance-slots=16")
+        wait_until(lambda: count_replicas_after_step() == 16)
+        configure(cluster, "--rebalance-slots=0")
+        cluster.connect([1], fixed_placement=True).close()
+
+
+@pytest.mark.parametrize("data_threads", [1, 2])
+def test_link_rate_limits_links_without_an_epoch(configure, data_threads):
+    flags = {"hidden": 4096, "data_threads": data_threads, "compression": "off"}
+    with start_small_cluster("2x1x1", **flags) as cluster, cluster.connect([0]) as client:
+        x, topk_idx, topk_weights = make_batch(client.settings, 128)
+        topk_idx[:] = sorted(list_expert_sets(client)[1])[:4]
+        batches, epoch = {0: (x, topk_idx, topk_weights)}, cluster.get_status()["epoch"]
+        for rate in ("1Gbit", "unlimited", "8Mbit"):
+            configure(cluster, f"--link-rate={rate}")
+            start_time = time.monotonic()
+            result = client.exchange(batches)
+            seconds = time.monotonic() - start_time
+            assert_results_equal(result, batches)
+        assert seconds > 0.9 * x.nbytes / 2e6  # The two machines share two links.
+        status = cluster.get_status()
+        assert (status["link_rate"], status["epoch"]) == ("8Mbit", epoch)
+        assert status["degraded_links"] == []
+
+
+def test_change_reaches_a_stopped_host_and_survives_restarts(create_hosts):
+    hosts = create_hosts("--link-rate=50Mbit", "--retain-steps=2")
+    hosts.start_all()
+    hosts.run("c", "down")
+    settings = parse_settings(hosts.run("b", "configure", "--link-rate=1Gbit", "--retain-steps=50"))
+    assert (settings["--link-rate"], settings["--retain-steps"]) == ("1Gbit", "50")
+    assert "--retain-steps is now 50" in hosts.run("a", "events").stdout
+    assert "--link-rate stays 1Gbit" in hosts.start("c").stderr  # Its first command.
+    stored = hosts.run_step("c")
+
+    def restart_hosts(*flags):
+        hosts.stop_all()
+        run_in_parallel(lambda name: hosts.run(name, "up", *flags), "abc")
+        hosts.wait_until_healthy()
+        return parse_settings(hosts.run("c", "configure"))
+
+    assert restart_hosts() == settings
+    for _ in range(10):
+        hosts.run_step()
+    hosts.assert_stored(*stored)
+    assert restart_hosts("--link-rate=20Mbit") == settings | {"--link-rate": "20Mbit"}
+    assert restart_hosts("--link-rate=50Mbit") == settings | {"--link-rate": "50Mbit"}
