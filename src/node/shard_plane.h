@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/shared_vector.h"
 #include "dataplane/shard/data_shard.h"
 #include "dataplane/transport/link_endpoint.h"
 #include "node/plane_messages.h"
@@ -113,7 +114,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   std::uint64_t answered_check_number_ = 0;
   bool is_member_ = false;
   bool is_root_ = false;
-  std::vector<float> link_capacities_;  // Of the latest view.
+  SharedVector<float> link_capacities_;  // Of the latest view.
   Time router_deadline_ = kNever;
   std::array<InterfaceCounters, kPortCount> interfaces_{};
   bool has_unreported_work_ = false;

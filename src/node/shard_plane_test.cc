@@ -32,8 +32,7 @@ class ShardPlaneTest : public testing::Test, public TransportListener {
   void HandleUnicast(Channel /*channel*/, MachineId /*sender*/, ByteView /*message*/) override {}
 
   [[nodiscard]] static EpochRecord MakeRecord(Epoch epoch) {
-    EpochRecord record{.epoch = epoch, .root = 0, .machines = std::vector<MemberRecord>(2, {1})};
-    for (MemberRecord& machine : record.machines) machine.live_ports = 3;
+    EpochRecord record{.epoch = epoch, .root = 0, .machines = std::vector<MemberRecord>(2, {1, 3})};
     return record;
   }
 

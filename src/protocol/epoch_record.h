@@ -4,6 +4,7 @@
 
 #include "base/machine_set.h"
 #include "base/serialization.h"
+#include "base/shared_vector.h"
 #include "base/types.h"
 
 // These types are stored in etcd, so a change needs a new format version.
@@ -33,7 +34,7 @@ struct EpochRecord {
   MachineId root = kNoMachine;
   ClusterId cluster_id = 0;
   LogCursor base;  // The log before this entry.
-  std::vector<MemberRecord> machines;
+  SharedVector<MemberRecord> machines;
   MachineSet drained;  // Out of service, whether they are members or not. Later epochs inherit it.
   HULMESH_FIELDS(epoch, root, cluster_id, base, machines, drained)
 

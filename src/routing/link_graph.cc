@@ -41,6 +41,19 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
       std::reduce(depths.begin(), depths.end(), 0.0F) / static_cast<float>(member_count_);
 }
 
+std::shared_ptr<const LinkGraph> LinkGraph::MakeShared(const Topology& topology,
+                                                       const NetworkView& view) {
+  const auto is_match = [&](const LinkGraph& graph) {
+    if (graph.view_ != view) return false;
+    for (LinkId link = 0; link < graph.receivers_.size(); ++link) {
+      if (graph.IsUsable(link) && graph.GetReverseLink(link) != topology.GetReverseLink(link))
+        return false;
+    }
+    return true;
+  };
+  return FindOrShareValue<LinkGraph>(is_match, [&] { return LinkGraph(topology, view); });
+}
+
 std::vector<LinkGraph::LinkGroup> LinkGraph::BuildSweep(bool is_ascending) const {
   std::vector<LinkGroup> groups;
   std::vector<int> depths(GetMachineCount());
@@ -60,6 +73,7 @@ std::vector<LinkGraph::LinkGroup> LinkGraph::BuildSweep(bool is_ascending) const
   }
   std::ranges::stable_sort(groups, {},
                            [&](const LinkGroup& group) { return depths[group.sender]; });
+  groups.shrink_to_fit();
   return groups;
 }
 

@@ -24,6 +24,9 @@ class LinkGraph {
   };
 
   LinkGraph(const Topology& topology, const NetworkView& view);
+  // Returns a graph that the routers of one process may share.
+  [[nodiscard]] static std::shared_ptr<const LinkGraph> MakeShared(const Topology& topology,
+                                                                   const NetworkView& view);
 
   [[nodiscard]] int GetMachineCount() const { return GetLinkIdCount() / kPortCount; }
   [[nodiscard]] int GetLinkIdCount() const { return static_cast<int>(receivers_.size()); }

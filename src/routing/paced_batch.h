@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "routing/step_relay.h"
 
 namespace hulmesh {
@@ -18,7 +19,7 @@ class CostCache {
  private:
   std::shared_ptr<const LinkGraph> graph_;
   std::shared_ptr<const Bytes> surcharges_;
-  std::vector<Cost> costs_;
+  SharedVector<Cost> costs_;
 };
 
 // A source's batch. It sends its tokens in random order, so that each part of the step has the same

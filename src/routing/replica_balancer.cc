@@ -35,7 +35,7 @@ bool IsSlower(const ComputeLoad& load, const ComputeLoad& other) {
 
 }  // namespace
 
-void ReplicaBalancer::SetLoads(std::vector<ComputeLoad> loads) {
+void ReplicaBalancer::SetLoads(SharedVector<ComputeLoad> loads) {
   loads_ = std::move(loads);
   bound_hosts_.clear();
   for (std::size_t machine = 0; machine < loads_.size(); ++machine) {

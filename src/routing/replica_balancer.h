@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "protocol/cluster_status.h"
 #include "routing/route.h"
 
@@ -15,7 +16,7 @@ class ReplicaBalancer {
   explicit ReplicaBalancer(MachineId machine) : machine_(machine) {}
 
   // Takes what each machine has published.
-  void SetLoads(std::vector<ComputeLoad> loads);
+  void SetLoads(SharedVector<ComputeLoad> loads);
   // Returns what this machine should publish. Each change is flooded, so it is `measured` only
   // while that matters to a replica, and follows small changes slowly.
   [[nodiscard]] ComputeLoad SelectPublishedLoad(const ComputeLoad& measured,
@@ -37,7 +38,7 @@ class ReplicaBalancer {
   void UpdatePeers(const std::shared_ptr<const Placement>& placement);
 
   const MachineId machine_;
-  std::vector<ComputeLoad> loads_;
+  SharedVector<ComputeLoad> loads_;
   std::vector<MachineId> bound_hosts_;
   std::shared_ptr<const Placement> peer_placement_;
   MachineSet peers_;  // The other hosts of this machine's experts in `peer_placement_`.

@@ -13,10 +13,21 @@ constexpr int kNoiseWindowCount = 2048;
 // nearly equal.
 constexpr int kMaxTurnCount = 4;
 
+// Sources share this many tables of noise.
+constexpr int kNoiseTableCount = 8;
+
 // It holds nothing between calls.
-DistanceTable& GetThreadTable() {
-  thread_local DistanceTable table;
-  return table;
+struct Workspace {
+  DistanceTable table;
+  std::vector<Cost> table_costs;
+  std::vector<std::uint16_t> no_turns;  // Zeros.
+  // Per machine, for FindBackupPath: the cost from the holder and the last link, or INT_MAX.
+  std::vector<std::pair<int, LinkId>> backup_labels;
+};
+
+Workspace& GetWorkspace() {
+  thread_local Workspace workspace;
+  return workspace;
 }
 
 // Returns about a standard normal value: the sum of four uniform ones.
@@ -25,6 +36,15 @@ float DrawNormal(SplitMix& random) {
   const std::uint64_t sum =
       (bits & 0xFFFFU) + ((bits >> 16U) & 0xFFFFU) + ((bits >> 32U) & 0xFFFFU) + (bits >> 48U);
   return (static_cast<float>(sum) / 0x10000 - 2) * std::sqrt(3.0F);
+}
+
+std::vector<std::uint16_t> DrawNoise(int link_id_count, float deviation, SplitMix random) {
+  std::vector<std::uint16_t> factors(link_id_count + kNoiseWindowCount);
+  for (std::uint16_t& factor : factors) {
+    factor = static_cast<std::uint16_t>((1U << kNoiseFractionBits) *
+                                        std::exp(deviation * DrawNormal(random)));
+  }
+  return factors;
 }
 
 }  // namespace
@@ -36,22 +56,15 @@ RouteBuilder::RouteBuilder(const ClusterConfig& config, const RoutingOptions& op
       column_stride_(std::max<int>(kLaneCount, std::bit_ceil<unsigned>(config.top_k))),
       turn_size_(static_cast<int>(options.turn_cost * (1U << kNoiseFractionBits))),
       random_(seed),
-      noise_(config.topology.GetLinkIdCount() + kNoiseWindowCount, 1U << kNoiseFractionBits),
-      turns_(config.topology.GetLinkIdCount()),
-      table_costs_(config.topology.GetLinkIdCount() + kLaneCount - kPortCount),
+      noise_(DrawNoise(config.topology.GetLinkIdCount(), is_multicast_ ? options.link_noise : 0,
+                       SplitMix(MixBits(~(seed % kNoiseTableCount))))),
       tree_builder_(options, config.GetMachineCount()),
-      unicast_counts_(is_multicast_ ? 0 : config.topology.GetLinkIdCount()),
-      backup_labels_(config.GetMachineCount(), {INT_MAX, 0}) {
-  if (!is_multicast_) return;
-  for (std::uint16_t& factor : noise_) {
-    factor = static_cast<std::uint16_t>(static_cast<float>(factor) *
-                                        std::exp(options.link_noise * DrawNormal(random_)));
-  }
-}
+      unicast_counts_(is_multicast_ ? 0 : config.topology.GetLinkIdCount()) {}
 
 void RouteBuilder::RouteBlock(const LinkGraph& graph, std::span<const Cost> link_costs,
                               float depth_weight, std::span<const RouteQuery> queries,
                               std::span<TokenRoute> routes) {
+  const Workspace& workspace = GetWorkspace();
   for (int max_cost = kMaxLinkCost; !ComputeTable(graph, link_costs, max_cost, queries, routes);) {
     max_cost = std::max(1, max_cost / 8);
   }
@@ -62,8 +75,8 @@ void RouteBuilder::RouteBlock(const LinkGraph& graph, std::span<const Cost> link
     route.nodes.clear();
     if (route.refused_slots == 0 && used_slots_[index] != 0) {
       const TableToken token{graph,
-                             GetThreadTable(),
-                             table_costs_,
+                             workspace.table,
+                             workspace.table_costs,
                              static_cast<int>(index) * column_stride_,
                              used_slots_[index],
                              query.source};
@@ -84,13 +97,14 @@ void RouteBuilder::RouteBlock(const LinkGraph& graph, std::span<const Cost> link
       if (repeats_paths) {
         path = routes[index - 1].backup_paths[copy];
       } else {
-        FindBackupPath(graph, table_costs_, query.source, holders[copy], path);
+        FindBackupPath(graph, workspace.table_costs, query.source, holders[copy], path);
       }
     }
   }
 }
 
 void RouteBuilder::TakeTurn(LinkId edge) {
+  turns_.resize(config_.topology.GetLinkIdCount());
   turns_[edge] =
       static_cast<std::uint16_t>(turns_[edge] - turns_[edge] / kMaxTurnCount + turn_size_);
 }
@@ -98,9 +112,14 @@ void RouteBuilder::TakeTurn(LinkId edge) {
 bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> link_costs,
                                 int max_link_cost, std::span<const RouteQuery> queries,
                                 std::span<TokenRoute> routes) {
-  PerturbCosts(link_costs, &noise_[random_.DrawIndex(kNoiseWindowCount)], turns_.data(),
-               static_cast<Cost>(max_link_cost), table_costs_.data());
-  DistanceTable& table = GetThreadTable();
+  Workspace& workspace = GetWorkspace();
+  DistanceTable& table = workspace.table;
+  std::vector<Cost>& table_costs = workspace.table_costs;
+  table_costs.resize(link_costs.size() + kLaneCount - kPortCount);
+  std::vector<std::uint16_t>& turns = turns_.empty() ? workspace.no_turns : turns_;
+  turns.resize(link_costs.size());
+  PerturbCosts(link_costs, &noise_[random_.DrawIndex(kNoiseWindowCount)], turns.data(),
+               static_cast<Cost>(max_link_cost), table_costs.data());
   table.Reset(graph.GetMachineCount());
   for (std::size_t index = 0; index < queries.size(); ++index) {
     const BatchRequest& request = *queries[index].request;
@@ -117,7 +136,7 @@ bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> li
   }
   // Further sweeps would only correct fractions of a hop. Unicast paths stay shortest.
   table.ComputeDistances(
-      graph, table_costs_,
+      graph, table_costs,
       static_cast<Cost>(is_multicast_ ? std::min(kHopCost, max_link_cost) - 1 : 0));
 
   for (std::size_t index = 0; index < queries.size(); ++index) {
@@ -181,8 +200,10 @@ LinkId RouteBuilder::SelectUnicastLink(const TableToken& token, MachineId machin
 // Dijkstra's algorithm from the holder. It mostly ends after a few machines.
 int RouteBuilder::FindBackupPath(const LinkGraph& graph, std::span<const Cost> link_costs,
                                  MachineId source, MachineId holder, std::vector<Port>& path) {
+  std::vector<std::pair<int, LinkId>>& labels = GetWorkspace().backup_labels;
+  labels.resize(graph.GetMachineCount(), {INT_MAX, 0});
   const auto set_label = [&](MachineId machine, int cost, LinkId link) {
-    backup_labels_[machine] = {cost, link};
+    labels[machine] = {cost, link};
     labeled_machines_.push_back(machine);
     backup_queue_.emplace_back(-cost, machine);
     std::ranges::push_heap(backup_queue_);
@@ -196,22 +217,22 @@ int RouteBuilder::FindBackupPath(const LinkGraph& graph, std::span<const Cost> l
     std::ranges::pop_heap(backup_queue_);
     const auto [negated_cost, machine] = backup_queue_.back();
     backup_queue_.pop_back();
-    if (last_hop_cost - negated_cost >= backup_labels_[source].first) break;
-    if (-negated_cost > backup_labels_[machine].first) continue;
+    if (last_hop_cost - negated_cost >= labels[source].first) break;
+    if (-negated_cost > labels[machine].first) continue;
     for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
       const int cost = link_costs[link] - negated_cost;
-      if (cost < backup_labels_[graph.GetReceiver(link)].first)
+      if (cost < labels[graph.GetReceiver(link)].first)
         set_label(graph.GetReceiver(link), cost, link);
     }
   }
   path.clear();
   for (MachineId machine = source; machine != holder;) {
-    const LinkId link = backup_labels_[machine].second;
+    const LinkId link = labels[machine].second;
     path.push_back(GetPort(graph.GetReverseLink(link)));
     machine = GetSender(link);
   }
-  const int cost = backup_labels_[source].first;
-  for (const MachineId machine : labeled_machines_) backup_labels_[machine].first = INT_MAX;
+  const int cost = labels[source].first;
+  for (const MachineId machine : labeled_machines_) labels[machine].first = INT_MAX;
   labeled_machines_.clear();
   backup_queue_.clear();
   return cost;

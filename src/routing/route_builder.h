@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "base/split_mix.h"
 #include "routing/tree_builder.h"
 #include "topology/cluster_config.h"
@@ -77,14 +78,12 @@ class RouteBuilder {
   const int column_stride_;
   const int turn_size_;
   SplitMix random_;
-  std::vector<std::uint16_t> noise_;  // Factors in fixed point; a block takes a random window.
-  std::vector<std::uint16_t> turns_;  // Per LinkId: what round robin adds to its factor.
-  std::vector<Cost> table_costs_;
+  SharedVector<std::uint16_t> noise_;  // Factors in fixed point; a block takes a random window.
+  // Per LinkId: what round robin adds to its factor. Empty before the first turn.
+  std::vector<std::uint16_t> turns_;
   std::array<SlotMask, DistanceTable::kColumnCount> used_slots_{};  // Per token of the block.
   TreeBuilder tree_builder_;
   std::vector<std::uint32_t> unicast_counts_;  // Per LinkId.
-  // Per machine, for FindBackupPath: the cost from the holder and the last link, or INT_MAX.
-  std::vector<std::pair<int, LinkId>> backup_labels_;
   std::vector<std::pair<int, MachineId>> backup_queue_;
   std::vector<MachineId> labeled_machines_;
 };

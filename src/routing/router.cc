@@ -80,7 +80,7 @@ class TreeRouter final : public Router {
     unresponsive_links_ = std::exchange(priced_view.unresponsive_links, {});
     retry_graph_.reset();
     if (!context_.graph || context_.graph->GetView() != priced_view)
-      context_.graph = std::make_shared<LinkGraph>(context_.config.topology, priced_view);
+      context_.graph = LinkGraph::MakeShared(context_.config.topology, priced_view);
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
@@ -313,7 +313,7 @@ class TreeRouter final : public Router {
     if (unresponsive_links_.empty()) return context_.graph;
     NetworkView view = context_.graph->GetView();
     view.unresponsive_links = unresponsive_links_;
-    return std::make_shared<LinkGraph>(context_.config.topology, view);
+    return LinkGraph::MakeShared(context_.config.topology, view);
   }
 
   [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
@@ -443,7 +443,7 @@ class TreeRouter final : public Router {
     if (step.has_old_placement) {
       if (wave.is_last) layer.levels = {};
     } else if (!wave.layer_surcharges.empty()) {
-      layer.surcharges = std::make_shared<const Bytes>(wave.layer_surcharges);
+      layer.surcharges = ShareValue(wave.layer_surcharges);
       layer.holds_next_step = wave.holds_next_step;
       context_.is_latest_step_skewed = wave.is_skewed;
       if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);

@@ -21,7 +21,7 @@ ClusterConfig MakeConfig(std::array<int, 3> shape, Policy policy, int replica_co
 }
 
 void CutLink(const Topology& topology, LinkId link, NetworkView& view) {
-  view.link_capacities[link] = view.link_capacities[topology.GetReverseLink(link)] = 0;
+  for (const LinkId end : {link, topology.GetReverseLink(link)}) view.link_capacities.Set(end, 0);
 }
 
 void RemoveMachine(const Topology& topology, MachineId machine, NetworkView& view) {
@@ -201,8 +201,8 @@ TEST_P(RouterTest, AvoidsDeadMachinesAndLinksAndRefusesOnlyExpertsWithoutHost) {
     const ClusterConfig config = MakeConfig({4, 3, 3}, GetParam(), replica_count);
     NetworkView view = MakeHealthyView(config.topology);
     const Placement placement = config.MakePlacement();
-    view.link_capacities[MakeLinkId(placement.GetHosts(0, 0).front(), 2)] = 0.1F;
-    view.link_capacities[MakeLinkId(9, 4)] = 1e-4F;
+    view.link_capacities.Set(MakeLinkId(placement.GetHosts(0, 0).front(), 2), 0.1F);
+    view.link_capacities.Set(MakeLinkId(9, 4), 1e-4F);
     CutLink(config.topology, MakeLinkId(placement.GetHosts(0, 0).front(), 0), view);
     RemoveMachine(config.topology, placement.GetHosts(0, 1).back(), view);
     ExpectValidRandomRoutes(config, view);
@@ -319,8 +319,8 @@ std::vector<std::vector<LinkId>> RouteToHosts(Policy policy, const std::vector<M
   ClusterConfig config = MakeConfig({5, 5, 5}, policy);
   config.top_k = static_cast<int>(hosts.size());
   NetworkView view = MakeHealthyView(config.topology);
-  view.link_capacities[0] = view.link_capacities[config.topology.GetReverseLink(0)] =
-      first_link_capacity;
+  for (const LinkId end : {LinkId{0}, config.topology.GetReverseLink(0)})
+    view.link_capacities.Set(end, first_link_capacity);
   std::vector<MachineId> pinned_hosts;
   for (int token = 0; token < token_count; ++token)
     std::ranges::copy(hosts, std::back_inserter(pinned_hosts));
@@ -425,7 +425,8 @@ TEST(RouteTest, HolderBehindASlowLinkLosesItsRank) {
     return holders;
   };
   EXPECT_THAT(sort_holders(), ElementsAre(1, 7));
-  view.link_capacities[0] = view.link_capacities[config.topology.GetReverseLink(0)] = 0.1F;
+  for (const LinkId end : {LinkId{0}, config.topology.GetReverseLink(0)})
+    view.link_capacities.Set(end, 0.1F);
   EXPECT_THAT(sort_holders(), ElementsAre(7, 1));
 }
 

@@ -233,7 +233,7 @@ TEST(AdaptivePolicyTest, QueueDepthDrainsALinkThatIsSlowerThanItsKnownCapacity) 
   const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   StepAccounting accounting = MakeAccounting(config);
   NetworkView view = MakeHealthyView(config.topology);
-  view.link_capacities[MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2)] = 0.6F;
+  view.link_capacities.Set(MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2), 0.6F);
   accounting.SetView(view, true);
   // An equal share on that link would give 1.6.
   EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view, 5.6), 1.2);
@@ -247,11 +247,11 @@ TEST(AdaptivePolicyTest, DrainsSlowPortOfHotHostInNextStepAndRefillsItAfterRecov
     NetworkView view = MakeHealthyView(config.topology);
     const LinkId link = MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2);
     const LinkId reverse = config.topology.GetReverseLink(link);
-    view.link_capacities[link] = view.link_capacities[reverse] = fraction;
+    for (const LinkId end : {link, reverse}) view.link_capacities.Set(end, fraction);
     accounting.SetView(view);
     EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view, 5 + fraction),
               1.2);
-    view.link_capacities[link] = view.link_capacities[reverse] = 1;
+    for (const LinkId end : {link, reverse}) view.link_capacities.Set(end, 1);
     accounting.SetView(view);
     EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view), 1.1);
   }

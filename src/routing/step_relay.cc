@@ -36,7 +36,7 @@ void StepRelay::HandleWave(const Wave& wave) {
   }
   is_active_ = true;
   latest_wave_ = wave.number;
-  if (!wave.surcharges.empty()) surcharges_ = std::make_shared<const Bytes>(wave.surcharges);
+  if (!wave.surcharges.empty()) surcharges_ = ShareValue(wave.surcharges);
   if (wave.is_last) Reset();
 }
 

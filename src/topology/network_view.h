@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "base/shared_vector.h"
 #include "topology/topology.h"
 
 namespace hulmesh {
@@ -24,7 +25,7 @@ struct NetworkView {
   MachineSet members;
   // Per LinkId: the measured fraction of the nominal rate, in (0, 1]. It is 0 in both directions
   // for a link that is down, unconnected or attached to a machine that is not a member.
-  std::vector<float> link_capacities;
+  SharedVector<float> link_capacities;
   MachineSet drained;  // They are about to stop, so routes should not pass through them.
   // Ascending. Their receivers have not answered a probe in time, so routes should avoid both.
   std::vector<LinkId> unresponsive_links;
@@ -33,11 +34,10 @@ struct NetworkView {
 };
 
 [[nodiscard]] inline NetworkView MakeHealthyView(const Topology& topology) {
-  NetworkView view{.members = MachineSet::MakeFull(topology.GetMachineCount())};
-  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    view.link_capacities.push_back(topology.HasLink(link) ? 1.0F : 0.0F);
-  }
-  return view;
+  std::vector<float> capacities(topology.GetLinkIdCount());
+  for (LinkId link = 0; link < capacities.size(); ++link)
+    capacities[link] = topology.HasLink(link) ? 1 : 0;
+  return {MachineSet::MakeFull(topology.GetMachineCount()), std::move(capacities)};
 }
 
 }  // namespace hulmesh

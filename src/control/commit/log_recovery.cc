@@ -48,9 +48,9 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now) {
 
   record.epoch = SkipNumbers(record.epoch, kEpochGap, seconds);
   record.base = {registry.position, registry.decided_step_count};
-  for (MemberRecord& member : record.machines) {
+  record.machines.UpdateEach([](MemberRecord& member) {
     if (member.incarnation != 0) member.incarnation = kAbsentIncarnation;
-  }
+  });
   registry.ApplyEntry(record);
   return registry;
 }

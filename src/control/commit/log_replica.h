@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/shared_vector.h"
 #include "control/commit/log_format.h"
 #include "control/commit/log_limits.h"
 
@@ -13,7 +14,7 @@ class LogReplica {
  public:
   struct TailBatch {
     LogPosition base_position = 0;
-    Bytes encoded_batch;
+    SharedVector<std::uint8_t> encoded_batch;
     std::uint64_t hash = 0;
   };
   using OutcomeHandler = std::function<void(const Outcome&)>;

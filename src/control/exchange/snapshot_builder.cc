@@ -22,7 +22,7 @@ JobSnapshot MakeJobSnapshot(const Job& job, MachineId machine, const JobSnapshot
   }
   std::vector<RankCalls> ranks(job.ranks.size());
   std::ranges::transform(job.ranks, ranks.begin(), GetRankCalls);
-  snapshot.ranks = std::make_shared<std::vector<RankCalls>>(std::move(ranks));
+  snapshot.ranks = std::move(ranks);
   return snapshot;
 }
 

@@ -30,8 +30,8 @@ class RootRoleTest : public ::testing::Test {
 
   void BeginEpoch(const std::vector<MachineId>& members) {
     EpochRecord record{.epoch = registry_.epoch + 1};
-    record.machines.resize(kMachineCount);
-    for (const MachineId machine : members) record.machines[machine].incarnation = 1;
+    record.machines = std::vector<MemberRecord>(kMachineCount);
+    for (const MachineId machine : members) record.machines.Set(machine, {1});
     registry_.ApplyEntry(record);
     root_.emplace(config_, registry_, outbox_, now_);
   }

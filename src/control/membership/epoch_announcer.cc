@@ -8,7 +8,7 @@ namespace hulmesh {
 
 void EpochAnnouncer::HandleEpochBegin(const EpochRecord& previous_record) {
   delta_ = {.record = record_, .hash = HashBytes(Encode(record_))};
-  delta_.record.machines = std::vector<MemberRecord>();
+  delta_.record.machines = {};
   has_delta_ = previous_record.epoch != 0 && previous_record.epoch + 1 == record_.epoch;
   for (MachineId machine = 0; has_delta_ && machine < record_.machines.size(); ++machine) {
     if (record_.machines[machine] != previous_record.machines[machine])
@@ -29,11 +29,12 @@ const EpochRecord* EpochAnnouncer::HandleAnnouncement(Port port, EpochAnnounceme
   neighbor.epoch = std::max(neighbor.epoch, record.epoch);
   if (record.epoch <= record_.epoch) return nullptr;
   if (record.machines.empty()) {
-    record.machines =
+    std::vector<MemberRecord> machines =
         (record.epoch == record_.epoch + 1 ? record_ : neighbor.unadopted_record).machines;
     for (const auto& [machine, member] : announcement.changes) {
-      if (machine < record.machines.size()) record.machines[machine] = member;
+      if (machine < machines.size()) machines[machine] = member;
     }
+    record.machines = std::move(machines);
   }
   Require<CorruptData>(HashBytes(Encode(record)) == announcement.hash,
                        "the announcement of epoch={} fails its hash", record.epoch);

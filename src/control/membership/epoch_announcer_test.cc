@@ -13,7 +13,7 @@ class EpochAnnouncerTest : public testing::Test {
   // Machine `epoch` is the only one that is not a member.
   void BeginEpoch(Epoch epoch) {
     EpochRecord record{.epoch = epoch, .machines = std::vector(4096, MemberRecord{7, 63})};
-    record.machines[epoch] = {};
+    record.machines.Set(epoch, {});
     sender_.HandleEpochBegin(std::exchange(sender_record_, record));
   }
   // Returns the size of the sender's announcement, and expects that it yields the sender's epoch.
@@ -62,7 +62,7 @@ TEST_F(EpochAnnouncerTest, SendsNothingToANeighborWithTheSameHash) {
 TEST_F(EpochAnnouncerTest, RejectsDeltaOnAnotherRecordOfTheSameEpoch) {
   DeliverAnnouncement();
   AdoptEpoch();
-  receiver_record_.machines[9].incarnation = 8;
+  receiver_record_.machines.Set(9, {8, 63});
   BeginEpoch(2);
   EXPECT_THROW(DeliverAnnouncement(), CorruptData);
 }

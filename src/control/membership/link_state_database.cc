@@ -365,14 +365,15 @@ std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet&
 }
 
 NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
-  NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount()),
-                   record.drained};
-  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+  NetworkView view{.members = record.GetMembers(), .drained = record.drained};
+  std::vector<float> capacities(topology_.GetLinkIdCount());
+  for (LinkId link = 0; link < capacities.size(); ++link) {
     if (!record.IsLive(link)) continue;
-    view.link_capacities[link] = GetCapacity(link);
+    capacities[link] = GetCapacity(link);
     if (((GetDetails(GetSender(link)).unresponsive_ports >> GetPort(link)) & 1U) != 0)
       view.unresponsive_links.push_back(link);
   }
+  view.link_capacities = std::move(capacities);
   return view;
 }
 

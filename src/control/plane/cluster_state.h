@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "control/membership/link_state_database.h"
 #include "control/plane/commit_tree.h"
 #include "control/registry/registry.h"
@@ -50,7 +51,7 @@ struct ClusterState {
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   MachineSet unresponsive_workers;
-  std::vector<ComputeLoad> compute_loads;  // Advisory; per machine.
+  SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
   std::vector<LinkLoss> link_losses;
 
   // The latest epoch, and this machine's position in its spanning tree.

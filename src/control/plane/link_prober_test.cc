@@ -57,7 +57,7 @@ TEST(SuspectsTest, TwoReportersBlockAllLinksOfAMachine) {
                              .placement = {std::vector<ExpertId>(16, 0)},
                              .expert_count = 1};
   ClusterState state(config, 0, 1);
-  state.record.machines.assign(16, {.incarnation = 1, .live_ports = 0xF});
+  state.record.machines = std::vector<MemberRecord>(16, {.incarnation = 1, .live_ports = 0xF});
   const LinkId unreported_link = MakeLinkId(1, 2);  // To machine 5, as are the other two.
   state.view.unresponsive_links = {MakeLinkId(4, 0)};
   EXPECT_FALSE(MakeLinkSnapshot(state).IsUnresponsive(unreported_link));

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "base/shared_vector.h"
 #include "control/commit/log_replica.h"
 #include "control/plane/commit_times.h"
 #include "control/plane/control_host.h"
@@ -122,7 +123,7 @@ class StatusService {
   Time round_time_{};  // The start of the latest round of telemetry, and the state at that time.
   std::uint64_t round_step_count_ = 0;
   std::uint64_t round_token_count_ = 0;
-  std::vector<float> round_capacities_;
+  SharedVector<float> round_capacities_;
 };
 
 }  // namespace hulmesh

@@ -183,11 +183,11 @@ TEST_F(RebalancerTest, MovesLoadOffASlowWorkerWhileComputingLimitsTheSteps) {
   RunSkewedSteps(3, 3);
   const MachineId slow_host = GetHosts()[3][0];
   const auto count_hot_replicas = [&] { return std::ranges::count(GetHosts()[3], slow_host); };
-  std::vector<ComputeLoad>& loads = driver_.GetState().compute_loads;
-  loads.assign(kMachineCount, {false, 10'000'000});
+  SharedVector<ComputeLoad>& loads = driver_.GetState().compute_loads;
+  loads = std::vector<ComputeLoad>(kMachineCount, {false, 10'000'000});
   RunSkewedSteps(3, 3);
   EXPECT_EQ(count_hot_replicas(), 1);
-  loads[slow_host] = {true, 50'000'000};
+  loads.Set(slow_host, {true, 50'000'000});
   RunSkewedSteps(3, 3);
   EXPECT_EQ(count_hot_replicas(), 0);
 }

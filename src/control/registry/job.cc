@@ -33,9 +33,9 @@ void LoseRank(Job& job, JobRank& rank, CallIndex end_index) {
 // Nobody is left for whom an awaited rank could connect.
 void StopAwaitingIfAbandoned(Job& job) {
   if (job.HasLiveClient()) return;
-  for (JobRank& rank : job.ranks) {
+  job.ranks.UpdateEach([&](JobRank& rank) {
     if (rank.status == RankStatus::kAwaited) LoseRank(job, rank, 0);
-  }
+  });
 }
 
 }  // namespace
@@ -157,26 +157,26 @@ void Job::ApplyEntry(const ClientAttached& entry) {
   if (entry.is_joining && !was_joining) client->join_failure.reset();
   if (entry.is_joining) used_end_index = std::max(used_end_index, entry.next_index);
 
-  for (JobRank& rank : ranks) {
-    if (!entry.owned_ranks.Contains(rank.rank)) continue;
+  ranks.UpdateEach([&](JobRank& rank) {
+    if (!entry.owned_ranks.Contains(rank.rank)) return;
     const bool is_new_owner = std::exchange(rank.client, client_id) != client_id;
     if (!entry.connected_ranks.Contains(rank.rank)) {
       if (is_new_owner) LoseRank(*this, rank, 0);
       // A joiner must not return through this rank as if it had missed nothing.
       if (entry.is_joining) rank.resume_index = JobRank::kNoEnd;
-      continue;
+      return;
     }
     rank.attach_number = entry.attach_number;
     if (entry.is_joining) {
       LoseRank(*this, rank, 0);
       rank.status = RankStatus::kJoining;
-      continue;
+      return;
     }
     if (rank.status != RankStatus::kAwaited || entry.next_index > next_index) ++version;
     rank.status = RankStatus::kActive;
     rank.begin_index = entry.next_index;
     rank.end_index = JobRank::kNoEnd;
-  }
+  });
   std::erase_if(clients, [&](const JobClient& other) {
     return std::ranges::find(ranks, other.description.id, &JobRank::client) == ranks.end();
   });
@@ -184,13 +184,13 @@ void Job::ApplyEntry(const ClientAttached& entry) {
 
 void Job::ApplyEntry(const RanksLost& entry) {
   used_end_index = std::max(used_end_index, entry.used_end_index);
-  for (JobRank& rank : ranks) {
-    if (!entry.ranks.Contains(rank.rank)) continue;
+  ranks.UpdateEach([&](JobRank& rank) {
+    if (!entry.ranks.Contains(rank.rank)) return;
     LoseRank(*this, rank, entry.end_index);
     if (JobClient* client = FindClientIn(clients, rank.client)) {
       client->has_left |= entry.has_client_left;
     }
-  }
+  });
   StopAwaitingIfAbandoned(*this);
 }
 
@@ -199,17 +199,17 @@ void Job::ApplyEntry(const JobStarted& entry, LogPosition position) {
   ++version;
   // Without a failure, the callers have not restarted at a common point.
   start = {start && !failure ? start->index : next_index, position, entry.model_id};
-  for (JobRank& rank : ranks) {
+  ranks.UpdateEach([&](JobRank& rank) {
     // The callers may have restarted at another point, which an absent one does not know.
     if (rank.status == RankStatus::kLost && failure) rank.resume_index = JobRank::kNoEnd;
-    if (rank.status != RankStatus::kJoining) continue;
+    if (rank.status != RankStatus::kJoining) return;
     JobClient& client = *FindClientIn(clients, rank.client);
-    if (!client.join_failure) continue;
+    if (!client.join_failure) return;
     client.is_newcomer = false;
     rank.status = RankStatus::kActive;
     rank.begin_index = next_index;
     rank.end_index = JobRank::kNoEnd;
-  }
+  });
 }
 
 void Job::ApplyEntry(const CallDecided& entry) {
@@ -237,9 +237,9 @@ void Job::ApplyEntry(const CallRejected& entry) {
 }
 
 void Job::EvictRanks(const MachineSet& members) {
-  for (JobRank& rank : ranks) {
+  ranks.UpdateEach([&](JobRank& rank) {
     if (!members.Contains(rank.rank)) LoseRank(*this, rank, 0);
-  }
+  });
 }
 
 }  // namespace hulmesh

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "protocol/client_messages.h"
 #include "protocol/job_entries.h"
 
@@ -43,6 +44,7 @@ struct JobRank {
   [[nodiscard]] bool IsInCall(CallIndex index) const {
     return index >= begin_index && index < end_index;
   }
+  bool operator==(const JobRank&) const = default;
 };
 
 struct JobStart {
@@ -74,7 +76,7 @@ struct Job {
   std::optional<JobStart> start;
   std::optional<JobFailure> failure;   // The latest that the callers must notice.
   std::vector<JobFailure> rejections;  // Undecided calls that are certain to fail.
-  std::vector<JobRank> ranks;          // Ascending.
+  SharedVector<JobRank> ranks;         // Ascending.
   std::vector<JobClient> clients;      // The latest owners of `ranks`.
   HULMESH_FIELDS(id, group, is_superseded, is_running, version, next_index, used_end_index, start,
                  failure, rejections, ranks, clients)

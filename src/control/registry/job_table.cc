@@ -7,8 +7,10 @@ namespace {
 
 // Makes the newcomers of `previous` the first active ranks of `job`.
 void MoveNewcomers(Job& previous, Job& job) {
-  for (std::size_t index = 0; index < previous.ranks.size(); ++index) {
-    JobRank& rank = previous.ranks[index];
+  std::vector<JobRank> previous_ranks = previous.ranks;
+  std::vector<JobRank> ranks = job.ranks;
+  for (std::size_t index = 0; index < previous_ranks.size(); ++index) {
+    JobRank& rank = previous_ranks[index];
     const JobClient* client = previous.FindClient(rank.client);
     if (client == nullptr || !client->is_newcomer) continue;
     const JobRank previous_rank = std::exchange(rank, {rank.rank, RankStatus::kLost, 0, 0, 0, 0});
@@ -18,14 +20,16 @@ void MoveNewcomers(Job& previous, Job& job) {
           {client->description, client->attach_number, client->placement_version});
     }
     const bool is_connected = previous_rank.status == RankStatus::kJoining;
-    job.ranks.at(index) = {rank.rank,
-                           is_connected ? RankStatus::kActive : RankStatus::kLost,
-                           previous_rank.client,
-                           previous_rank.attach_number,
-                           0,
-                           is_connected ? JobRank::kNoEnd : 0,
-                           0};
+    ranks.at(index) = {rank.rank,
+                       is_connected ? RankStatus::kActive : RankStatus::kLost,
+                       previous_rank.client,
+                       previous_rank.attach_number,
+                       0,
+                       is_connected ? JobRank::kNoEnd : 0,
+                       0};
   }
+  previous.ranks = std::move(previous_ranks);
+  job.ranks = std::move(ranks);
   std::erase_if(previous.clients, [](const JobClient& client) { return client.is_newcomer; });
 }
 
@@ -76,8 +80,9 @@ const ClientDescription* JobTable::FindFixedPlacementClient() const {
 void JobTable::ApplyEntry(const JobCreated& entry, const MachineSet& members) {
   HULMESH_CHECK(entry.job == next_job_id_, "job={} is created, but next_job_id={}", entry.job,
                 next_job_id_);
-  Job job{.id = next_job_id_++, .group = entry.group};
-  for (const MachineId rank : entry.world.ToSet().ToVector()) job.ranks.push_back({rank});
+  std::vector<JobRank> ranks;
+  for (const MachineId rank : entry.world.ToSet().ToVector()) ranks.push_back({rank});
+  Job job{.id = next_job_id_++, .group = entry.group, .ranks = std::move(ranks)};
   job.EvictRanks(members);
   if (const Job* current = FindCurrentJob(entry.group)) {
     Job& previous = GetJob(current->id);

@@ -6,7 +6,7 @@ namespace hulmesh {
 
 MachineSet JobSnapshot::GetCallRanks(CallIndex index) const {
   MachineSet call_ranks;
-  for (const RankCalls& calls : *ranks) {
+  for (const RankCalls& calls : ranks) {
     if (calls.Contains(index)) call_ranks.Insert(calls.rank);
   }
   return call_ranks;

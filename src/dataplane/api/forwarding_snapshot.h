@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "base/shared_vector.h"
 #include "protocol/cluster_status.h"
 #include "protocol/control_messages.h"
 #include "protocol/log_entries.h"
@@ -23,6 +24,7 @@ struct RankCalls {
   [[nodiscard]] bool Contains(CallIndex index) const {
     return index >= begin_index && index < end_index;
   }
+  bool operator==(const RankCalls&) const = default;
 };
 
 // A job that has not ended.
@@ -33,7 +35,7 @@ struct JobSnapshot {
   std::optional<LogPosition> start_position;  // Set while the job runs.
   RankCalls local_calls;                      // Empty if this machine is not a rank.
   ClientId serving_client = 0;                // The client of this rank, if it serves experts.
-  std::shared_ptr<const std::vector<RankCalls>> ranks;
+  SharedVector<RankCalls> ranks;
 
   [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
 };
@@ -52,7 +54,7 @@ struct PlacementSnapshot {
 struct HostSnapshot {
   MachineSet avoided_hosts;  // Their workers seem unavailable.
   MachineSet busy_hosts;     // Avoided, but they may still serve.
-  std::vector<ComputeLoad> compute_loads;
+  SharedVector<ComputeLoad> compute_loads;
 };
 
 // What the link states say about the tokens in flight.

@@ -75,7 +75,7 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
                        .backup_holders = round.backup_holders,
                        .first_token_count = round.first_token_count};
   if (const JobSnapshot* job = context_.snapshot->FindJob(tag_.job))
-    request.source_count = static_cast<int>(job->ranks->size());
+    request.source_count = static_cast<int>(job->ranks.size());
   ConstrainRound(round.token_indexes, request);
   round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
                                             context_.now);

@@ -48,7 +48,7 @@ class TestNetwork {
       for (unsigned port = 0; port < kPortCount; ++port) {
         if (!config.topology.HasLink(MakeLinkId(machine, port))) continue;
         machines[machine].transport->HandleLinkUp(port);
-        epoch.machines[machine].live_ports |= 1U << port;
+        epoch.machines.Update([&](auto& records) { records[machine].live_ports |= 1U << port; });
       }
     }
     for (Machine& machine : machines) machine.transport->BeginEpoch(epoch, true);

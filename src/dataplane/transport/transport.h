@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "base/shared_vector.h"
 #include "dataplane/transport/detours.h"
 #include "dataplane/transport/frame.h"
 #include "dataplane/transport/link_counters.h"
@@ -170,7 +171,7 @@ class Transport {
   Epoch admission_epoch_ = 0;
   bool is_member_ = false;
   std::array<Link, kPortCount> links_;
-  std::vector<std::uint8_t> link_costs_;
+  SharedVector<std::uint8_t> link_costs_;
   std::optional<PathTree> unicast_paths_;  // Computed on first use in an epoch.
   std::vector<std::uint8_t> view_costs_;   // Empty unless a link of the latest view is slow.
   std::optional<PathTree> view_paths_;     // By those costs, and computed on first use.

@@ -84,7 +84,7 @@ TEST(TransportTest, RelayedAndDetouredBackupsTakeTurnsWithThoseOfAnotherJob) {
     TestNetwork network({4, 4, 1});
     Transport& sender = *network.machines[0].transport;
     NetworkView view = MakeHealthyView(network.config.topology);
-    if (is_degraded) view.link_capacities[0] = 0.001F;
+    if (is_degraded) view.link_capacities.Set(0, 0.001F);
     sender.SetView(view);
     const std::vector<Port> path = {0, 0};
     // Each job's backups leave machine 0 before the next job's are queued.
@@ -182,7 +182,7 @@ TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded)
   Transport& sender = *network.machines[0].transport;
   for (std::uint32_t handle = 0; handle < 50; ++handle) SendTerm(network, 0, handle, 0);
   NetworkView view = MakeHealthyView(network.config.topology);
-  view.link_capacities[0] = 0.001F;
+  view.link_capacities.Set(0, 0.001F);
   sender.SetView(view);
   network.DeliverFrames(0);
   EXPECT_EQ(std::set(handles.begin(), handles.end()).size(), 50);
@@ -199,7 +199,7 @@ TEST(TransportTest, SplitsAllDispatchEvenlyAmongDetoursIfOnlyItsDirectionIsSlow)
   };
   Transport& sender = *network.machines[0].transport;
   NetworkView view = MakeHealthyView(network.config.topology);
-  view.link_capacities[0] = 0.1F;
+  view.link_capacities.Set(0, 0.1F);
   sender.SetView(view);
   const DispatchHeader header{{RecordType::kDispatch, 1000}};
   for (int index = 0; index < 1000; ++index) {
@@ -222,7 +222,7 @@ TEST(TransportTest, DetoursAroundHalfRateLinkOnlyInStepsThatWereOpenWhenItSlowed
     for (std::uint32_t handle = 0; handle < 500; ++handle) SendTerm(network, index, handle, 0);
   };
   NetworkView view = MakeHealthyView(network.config.topology);
-  view.link_capacities[0] = 0.5F;
+  view.link_capacities.Set(0, 0.5F);
   send_step(0);
   sender.SetView(view);
   EXPECT_GT(sender.GetQueuedBytes(2), 0);

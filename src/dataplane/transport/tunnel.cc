@@ -8,7 +8,8 @@ namespace hulmesh {
 const PathTree& Transport::GetPaths(bool is_ordered) {
   const bool uses_view = !is_ordered && !view_costs_.empty();
   std::optional<PathTree>& paths = uses_view ? view_paths_ : unicast_paths_;
-  if (!paths) paths.emplace(config_.topology, uses_view ? view_costs_ : link_costs_, machine_);
+  if (!paths)
+    paths.emplace(config_.topology, uses_view ? view_costs_ : link_costs_.Get(), machine_);
   return *paths;
 }
 

@@ -15,7 +15,7 @@ class TunnelTest : public testing::TestWithParam<std::optional<Channel>> {
 
   void SetCapacity(float capacity) {
     NetworkView view = MakeHealthyView(network_.config.topology);
-    view.link_capacities[kLink] = capacity;
+    view.link_capacities.Set(kLink, capacity);
     network_.machines[0].transport->SetView(view);
   }
   void SendNumber(std::uint8_t number) {
@@ -88,7 +88,7 @@ TEST_P(TunnelTest, WaitsForNoMessageOfAnEarlierEpoch) {
 TEST(BackupPathTest, DefaultPathAvoidsLinkThatSlowsDownWithinTheEpoch) {
   TestNetwork network({4, 4, 1});
   NetworkView view = MakeHealthyView(network.config.topology);
-  view.link_capacities[MakeLinkId(0, 0)] = 0.1;
+  view.link_capacities.Set(MakeLinkId(0, 0), 0.1);
   network.machines[0].transport->SetView(view);
   network.machines[0].transport->SendBackup(/*job=*/1, /*destination=*/1, Bytes{7}, {});
   network.DeliverFrames(MakeLinkId(0, 0));

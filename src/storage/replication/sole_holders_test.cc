@@ -24,7 +24,9 @@ class SoleHoldersTest : public testing::Test {
   void AddEpoch(const std::vector<std::uint64_t>& incarnations,
                 const std::vector<MachineId>& drained = {}) {
     EpochRecord record{.epoch = registry_.epoch + 1, .drained = MachineSet(drained)};
-    for (const std::uint64_t incarnation : incarnations) record.machines.push_back({incarnation});
+    record.machines.Update([&](std::vector<MemberRecord>& machines) {
+      for (const std::uint64_t incarnation : incarnations) machines.push_back({incarnation});
+    });
     registry_.ApplyEntry(record);
   }
   // Returns the sole holders.

@@ -177,9 +177,10 @@ class TestStoreCluster {
   void BeginEpoch() {
     messages_.clear();
     EpochRecord record{registry.epoch + 1, kNoMachine, cluster_id};
+    record.machines = std::vector<MemberRecord>(machines.size());
     for (MachineId id = 0; id < machines.size(); ++id) {
       const bool is_member = machines[id].store && !machines[id].is_cut_off;
-      record.machines.push_back({is_member ? 1U : 0U, (1U << kPortCount) - 1});
+      record.machines.Set(id, {is_member ? 1U : 0U, (1U << kPortCount) - 1});
       if (is_member) record.root = std::min(record.root, id);
     }
     record.drained = drained_machines;

@@ -50,11 +50,12 @@ std::string_view FormatFaultMoment(FaultMoment moment) {
 
 void RemoveMachines(const Topology& topology, const MachineSet& machines, NetworkView& view) {
   view.members = view.members - machines;
-  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
-    if (!topology.HasLink(link) || !machines.Contains(GetSender(link))) continue;
-    view.link_capacities[link] = 0;
-    view.link_capacities[topology.GetReverseLink(link)] = 0;
-  }
+  view.link_capacities.Update([&](std::vector<float>& capacities) {
+    for (LinkId link = 0; link < capacities.size(); ++link) {
+      if (topology.HasLink(link) && machines.Contains(GetSender(link)))
+        capacities[link] = capacities[topology.GetReverseLink(link)] = 0;
+    }
+  });
 }
 
 FaultState::FaultState(const Topology& topology)
@@ -106,10 +107,10 @@ NetworkView FaultState::ComputeView() const {
     std::vector<MachineId> component = FindComponent(machine, visited);
     if (component.size() > largest.size()) largest = std::move(component);
   }
-  NetworkView view{.members = MachineSet::MakeFull(topology_->GetMachineCount())};
-  for (LinkId link = 0; link < link_fractions_.size(); ++link) {
-    view.link_capacities.push_back(IsLinkUsable(link) ? link_fractions_[link] : 0);
-  }
+  std::vector<float> capacities(link_fractions_.size());
+  for (LinkId link = 0; link < capacities.size(); ++link)
+    capacities[link] = IsLinkUsable(link) ? link_fractions_[link] : 0;
+  NetworkView view{MachineSet::MakeFull(topology_->GetMachineCount()), std::move(capacities)};
   RemoveMachines(*topology_, view.members - MachineSet(largest), view);
   return view;
 }

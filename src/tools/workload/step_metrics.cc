@@ -73,7 +73,7 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
                                const NetworkView& view, const StepTokens& tokens,
                                const LinkTraffic& traffic) {
   StepMetrics metrics;
-  NetworkView mean_view = view;
+  std::vector<float> mean_capacities = view.link_capacities;
   double dispatch_load = 0;
   double combine_load = 0;
   int live_link_count = 0;
@@ -81,7 +81,7 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
     const bool is_live = view.link_capacities[link] > 0;
     const LinkLoad load = ComputeLinkLoad(traffic, link, view.link_capacities[link]);
     if (is_live && load.mean_capacity > 0)
-      mean_view.link_capacities[link] = static_cast<float>(load.mean_capacity);
+      mean_capacities[link] = static_cast<float>(load.mean_capacity);
     const std::uint64_t bytes = traffic.dispatch_bytes[link] + traffic.combine_bytes[link];
     dispatch_load = std::max(dispatch_load, load.dispatch);
     combine_load = std::max(combine_load, load.combine);
@@ -93,6 +93,8 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
     metrics.total_link_bytes += bytes;
     live_link_count += is_live ? 1 : 0;
   }
+  NetworkView mean_view = view;
+  mean_view.link_capacities = std::move(mean_capacities);
   metrics.switch_loads = ComputeSwitchLoads(config, placement, mean_view, tokens);
   metrics.dispatch_ratio = DivideOrNan(dispatch_load, metrics.switch_loads.dispatch);
   metrics.combine_ratio = DivideOrNan(combine_load, metrics.switch_loads.combine);

@@ -61,7 +61,8 @@ TEST_F(TorusBoundTest, DividesTokensAmongLiveReplicas) {
   EXPECT_DOUBLE_EQ(ComputeBound({{0, 42}}).ratio, 62.0 / 12);
   view_.members.Erase(42);
   for (LinkId link = MakeLinkId(42, 0); link < MakeLinkId(43, 0); ++link) {
-    view_.link_capacities[link] = view_.link_capacities[config_.topology.GetReverseLink(link)] = 0;
+    for (const LinkId end : {link, config_.topology.GetReverseLink(link)})
+      view_.link_capacities.Set(end, 0);
   }
   EXPECT_DOUBLE_EQ(ComputeBound({{0, 42}}).ratio, 62.0 / 6);
   EXPECT_EQ(ComputeBound({{42}}).ratio, 0);
@@ -70,7 +71,7 @@ TEST_F(TorusBoundTest, DividesTokensAmongLiveReplicas) {
 TEST_F(TorusBoundTest, UsesCapacityOfLinkThatIsSlowInOneDirection) {
   UseTorus({4, 4, 4}, 1);
   AddTokensToAllMachines({0});
-  view_.link_capacities[MakeLinkId(5, 0)] = 0.25F;
+  view_.link_capacities.Set(MakeLinkId(5, 0), 0.25F);
   EXPECT_DOUBLE_EQ(ComputeBound({{5}}).ratio, 63 / 5.25);
 }
 
