@@ -99,6 +99,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 - [Links on real cables](real-links.md)
 - [What real hosts showed](many-hosts.md)
+- [Where the time of a step goes at full size](time-full-size.md)
 - [A machine that forwards slowly](slow-machines.md)
 - [Busy time when a real network is the limit](slow-networks.md)
 - [TCP under packet loss between hosts](packet-loss.md)
