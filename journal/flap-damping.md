@@ -59,8 +59,7 @@ No false suspicion had an effect in these runs, one each:
 
 ## What was not merged
 
-Silence and suspicion now share one timer, and the emulated and the TCP stall one threshold. `RateEstimator`, `ProgressChecker` and `StallMonitor` remain apart, and outside the simulator:
-they read different counters of the kernel. One rule for the first two, a mean rate over 5 s, did not separate the recorded traces well: 7.8 kB/s at 45% loss, and 11.4 behind a congested uplink.
+Silence and suspicion now share one timer. The detectors of a link have [their own entry](link-detectors.md).
 
 ## A long round trip to etcd
 

@@ -19,6 +19,8 @@ A machine whose connection to another host has ended while it was silent publish
 session between hosts has that size. An epoch with unchanged members has such a heartbeat sent on all links between hosts, so that they fail together and
 not one after the other. The host is then evicted, and returns when its port works.
 
+The condition is gone since: [each session between hosts](../link-detectors.md) is published only after its 16 KiB.
+
 ## Failed attempts
 
 At first only the end that had reset the connection required the probe. With a fault in one direction that can be the wrong end, and the host returned.

@@ -38,6 +38,6 @@ more than 4.5 KB/s is never held down as stalled.
 
 ## Test
 
-`AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. For the probe interval, `FaultScenarioTest.ProbesHeldDownLinkBetweenHostsEveryTwoSeconds`.
+`AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. The probes of held-down links were [deleted](../link-detectors.md).
 
 `test_congested_uplink_causes_no_epoch` in `tests/network/test_real_links.py`, whose one step used to cause 9 to 11 epochs.

@@ -10,15 +10,8 @@ namespace {
 
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
 
-bool IsNeighborOnOtherHost(const ClusterState& state, Port port) {
-  const std::vector<std::uint16_t>& hosts = state.config.host_indexes;
-  const MachineId neighbor =
-      state.config.topology.GetEndpoint(MakeLinkId(state.machine, port)).machine;
-  return !hosts.empty() && neighbor != kNoMachine && hosts[neighbor] != hosts[state.machine];
-}
-
-// More frequent probes of held-down links would fill a slow uplink that they share.
-constexpr Duration kHoldDownProbeInterval = std::chrono::seconds(2);
+// Fills a packet of any network, so that it stalls on a path that drops large packets.
+constexpr std::size_t kMtuProbeBytes = 16 << 10;
 
 bool IsOmittedByHoldDown(const ClusterState& state, Port port) {
   const LinkId link = MakeLinkId(state.machine, port);
@@ -49,14 +42,7 @@ void Node::SetHostAddresses(std::vector<HostAddress> addresses, Time now) {
   parts_->control.SetHostAddresses(std::move(addresses));
 }
 
-// A path that drops large packets passes handshakes and link states, and its connections stall once
-// they carry tokens. So a link to another host is live again only after a probe, whichever end has
-// closed the stalled connection.
 void Node::CloseLink(Port port) {
-  if (IsNeighborOnOtherHost(parts_->state, port) &&
-      parts_->monitor.IsInputStalled(port, parts_->now)) {
-    parts_->monitor.RequireMtuProbe(port);
-  }
   parts_->has_control_input = true;
   parts_->monitor.HandleLinkDown(port);
   parts_->transport.HandleLinkDown(port);
@@ -76,8 +62,9 @@ void Node::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   parts_->monitor.HandleLinkUp(port, session, now);
   parts_->transport.HandleLinkUp(port);
   parts_->shards.BroadcastInput(plane_input::SetLinkSession{port, session});
+  // The link is not live until the control plane's first message has followed this.
+  if (parts_->state.IsBetweenHosts(port)) SendPadding(port, kMtuProbeBytes);
   parts_->control.HandleLinkUp(port);
-  due_mtu_probes_.set(port);
 }
 
 void Node::HandleLinkDown(Port port, Time now) {
@@ -85,20 +72,12 @@ void Node::HandleLinkDown(Port port, Time now) {
   CloseLink(port);
 }
 
-void Node::HandleLinkStalled(Port port, Time now) {
-  parts_->now = now;
-  parts_->has_control_input = true;
-  parts_->control.HandleLinkStalled(port);
-}
-
 std::size_t Node::HandleLinkBytes(Port port, ByteView bytes, Time now) {
   parts_->now = now;
   if (parts_->monitor.GetSession(port) == 0) return bytes.size();
   parts_->monitor.RecordReceive(port, now);
   try {
-    const std::size_t byte_count = parts_->transport.HandleLinkBytes(port, bytes);
-    if (parts_->monitor.RecordDeliveredBytes(port, byte_count)) parts_->has_control_input = true;
-    return byte_count;
+    return parts_->transport.HandleLinkBytes(port, bytes);
   } catch (const CorruptData& error) {
     ResetLink(port, LogLevel::kWarning, error.what());
     return bytes.size();
@@ -178,11 +157,6 @@ void Node::HandleOutput(int shard_index, const plane_output::LinkFailed& output)
   ResetLink(output.port, output.level, fmt::format("in shard {}, {}", shard_index, output.reason));
 }
 
-void Node::HandleOutput(int /*shard_index*/, const plane_output::LinkStalled& output) {
-  if (output.session != 0 && parts_->monitor.GetSession(output.port) == output.session)
-    HandleLinkStalled(output.port, parts_->now);
-}
-
 void Node::HandleOutput(int shard_index, plane_output::Counters counters) {
   parts_->shards.SetCounters(shard_index, std::move(counters));
   for (Port port = 0; port < kPortCount; ++port) UpdateLinkCapacity(port);
@@ -251,12 +225,9 @@ void Node::PollLinks() {
     }
     if (monitor.TakeRateProbe(port)) SendPadding(port, LinkMonitor::kSampleBytes);
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
-      if ((due_mtu_probes_[port] && IsNeighborOnOtherHost(state, port)) ||
-          (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(state, port) &&
-           parts_->now >= mtu_probe_times_[port] + kHoldDownProbeInterval)) {
+      if (due_mtu_probes_[port] && state.IsBetweenHosts(port)) {
         due_mtu_probes_.reset(port);
-        mtu_probe_times_[port] = parts_->now;
-        SendPadding(port, LinkMonitor::kMtuProbeBytes);
+        SendPadding(port, kMtuProbeBytes);
       } else {
         SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);
       }

@@ -127,7 +127,6 @@ class Node final : public LinkEndpoint {
   // connection delivers bytes in order.
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port, Time now) override;
-  void HandleLinkStalled(Port port, Time now) override;
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) override;
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now) override;
@@ -197,7 +196,6 @@ class Node final : public LinkEndpoint {
   void HandleOutput(int shard_index, plane_output::EncodedResults output);
   void HandleOutput(int shard_index, const plane_output::BackupReceived& output);
   void HandleOutput(int shard_index, const plane_output::LinkFailed& output);
-  void HandleOutput(int shard_index, const plane_output::LinkStalled& output);
   void HandleOutput(int shard_index, plane_output::Counters counters);
   void HandleOutput(int shard_index, const plane_output::ClientCheckRequested& output);
 
@@ -206,7 +204,6 @@ class Node final : public LinkEndpoint {
   Time control_deadline_{};  // The latest time to poll the parts other than the shard.
   Time control_poll_time_{};
   std::bitset<kPortCount> due_mtu_probes_;                  // The link's next heartbeat is one.
-  std::array<Time, kPortCount> mtu_probe_times_{};          // Of the latest ones.
   std::array<InterfaceCounters, kPortCount> interfaces_{};  // Without the planes.
   Epoch polled_epoch_ = 0;
   MachineSet polled_members_;

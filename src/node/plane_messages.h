@@ -105,11 +105,6 @@ struct LinkFailed {
   std::string reason;
 };
 
-struct LinkStalled {
-  Port port = 0;
-  std::uint32_t session = 0;
-};
-
 // Advisory, and periodic while the plane is busy.
 struct Counters {
   std::array<InterfaceCounters, kPortCount> interfaces{};
@@ -119,10 +114,9 @@ struct Counters {
 
 }  // namespace plane_output
 
-using PlaneOutput =
-    std::variant<ShardEvent, plane_output::ClientMessages, plane_output::ClientRefused,
-                 plane_output::EncodedResults, plane_output::BackupReceived,
-                 plane_output::LinkFailed, plane_output::LinkStalled, plane_output::Counters,
-                 plane_output::ClientCheckRequested>;
+using PlaneOutput = std::variant<ShardEvent, plane_output::ClientMessages,
+                                 plane_output::ClientRefused, plane_output::EncodedResults,
+                                 plane_output::BackupReceived, plane_output::LinkFailed,
+                                 plane_output::Counters, plane_output::ClientCheckRequested>;
 
 }  // namespace hulmesh

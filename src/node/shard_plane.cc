@@ -118,10 +118,6 @@ void ShardPlane::HandleLinkDown(Port port, Time /*now*/) {
   FailLink(port, LogLevel::kDebug, "the connection has ended");
 }
 
-void ShardPlane::HandleLinkStalled(Port port, Time /*now*/) {
-  output_.emplace_back(plane_output::LinkStalled{port, GetSession(port)});
-}
-
 void ShardPlane::FailLink(Port port, LogLevel level, std::string reason) {
   if (GetSession(port) == 0) return;
   output_.emplace_back(plane_output::LinkFailed{port, GetSession(port), level, std::move(reason)});

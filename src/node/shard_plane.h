@@ -44,7 +44,6 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   [[nodiscard]] bool HasStepInFlight() const { return shard_.HasStepInFlight(); }
 
   void HandleLinkDown(Port port, Time now) override;
-  void HandleLinkStalled(Port port, Time now) override;
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) override;
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override {
     return transport_.GetQueuedBytes(port);

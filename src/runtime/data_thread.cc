@@ -48,7 +48,8 @@ void DataThread::SendConnection(PlaneConnection connection) { Send(std::move(con
 
 // An idle thread also gets input, so that its stall shows and it checks its connections' progress.
 void DataThread::SendInput(Time now) {
-  const Time stall_time = now - HeartbeatChannel::kMaxRoundInterval;
+  constexpr Duration kMaxInputInterval = std::chrono::milliseconds(500);
+  const Time stall_time = now - kMaxInputInterval;
   input_.WaitUntilReceived(stall_time);
   std::vector<PlaneInput> input = node_.TakePlaneInput(shard_index_);
   if (input.empty() && send_time_ > stall_time) return;

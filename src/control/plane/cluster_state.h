@@ -35,6 +35,11 @@ struct ClusterState {
   [[nodiscard]] MachineSet GetExpectedMachines() const {
     return MachineSet::MakeFull(config.GetMachineCount()) - GetAbsentMachines();
   }
+  [[nodiscard]] bool IsBetweenHosts(Port port) const {
+    const std::vector<std::uint16_t>& hosts = config.host_indexes;
+    const MachineId neighbor = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    return !hosts.empty() && neighbor != kNoMachine && hosts[neighbor] != hosts[machine];
+  }
   // Only its changes have a meaning.
   [[nodiscard]] std::uint64_t GetEndedStepCount() const {
     return registry.decided_step_count + non_durable_step_count;

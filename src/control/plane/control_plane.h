@@ -29,8 +29,6 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleLinkUp(Port port) { flooder_.HandleLinkUp(port); }
   // The link is being reset because nothing has arrived on it.
   void HandleLinkSilent(Port port) { flooder_.HandleLinkSilent(port); }
-  // The link's connection is open, but delivers next to nothing.
-  void HandleLinkStalled(Port port) { flooder_.HandleLinkStalled(port); }
   // Returns whether all paths to the neighbor are down or suspected, while this machine's side
   // can continue without it.
   [[nodiscard]] bool IsNeighborCutOff(Port port) const;

@@ -93,13 +93,28 @@ TEST_F(FlappingTest, HeldDownLinkIsUsedWhileTheMembersNeedIt) {
 
 TEST_F(FlappingTest, StalledLinkLeavesTheEpochUntilItDeliversAgain) {
   for (int second = 0; second < 30; ++second) {
-    machines[GetSender(kLink)]->control.HandleLinkStalled(GetPort(kLink));
+    machines[GetSender(kLink)]->monitor.RecordStall(GetPort(kLink));
     RunFor(1s);
     EXPECT_FALSE(GetRecord().IsLive(kLink));
   }
   RunFor(10s);
   EXPECT_TRUE(GetRecord().IsLive(kLink));
   EXPECT_EQ(GetRecord().epoch, 3);
+}
+
+TEST_F(FlappingTest, ConnectionThatDeliversInOneDirectionNeverMakesItsLinkLive) {
+  CutLink(kLink);
+  RunFor(1500ms);
+  const Epoch epoch = GetRecord().epoch;
+  for (int count = 0; count < 3; ++count) {
+    ConnectLink(kLink);
+    stalled_links.insert(kLink);
+    RunFor(500ms);
+    EXPECT_EQ(GetRecord().epoch, epoch);
+  }
+  stalled_links.clear();
+  RunFor(1500ms);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
 }
 
 TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
@@ -110,8 +125,7 @@ TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
   RunFor(1s);
   machines[0]->facts.has_step_in_flight = true;
   Machine& sender = *machines[GetSender(kLink)];
-  sender.monitor.RecordHeartbeat(sender.monitor.GetSession(GetPort(kLink)), now, 40ms);
-  sender.control.HandleLinkStalled(GetPort(kLink));
+  sender.monitor.RecordStall(GetPort(kLink));
   RunFor(1s);
   machines[1]->monitor.RecordCounters(GetPort(kOtherUplink), {100'000, 1ms});
   RunFor(3s);

@@ -40,11 +40,17 @@ void LinkStateFlooder::HandleLinkUp(Port port) {
   prober_.HandleLinkUp(port);
   announcer_.HandleLinkUp(port);
   ports_without_digest_.set(port);
+  proven_ports_.reset(port);
   const LinkStateDigest digest{state_.link_states.ComputeHashes(), announcer_.GetHash()};
   transport_.SendToNeighbor(port, EncodeControlMessage(digest), /*outlives_epoch=*/true);
 }
 
 void LinkStateFlooder::HandleDigest(Port port, const LinkStateDigest& digest) {
+  proven_ports_.set(port);
+  SendDifferences(port, digest);
+}
+
+void LinkStateFlooder::SendDifferences(Port port, const LinkStateDigest& digest) {
   if (!ports_without_digest_[port]) return;
   ports_without_digest_.reset(port);
   state_.link_states.QueueDifferences(port, digest.state_hashes);
@@ -55,7 +61,7 @@ void LinkStateFlooder::HandleDigest(Port port, const LinkStateDigest& digest) {
 void LinkStateFlooder::HandleEpochBegin(const EpochRecord& previous_record) {
   announcer_.HandleEpochBegin(previous_record);
   // The epoch's records may follow at once, so a neighbor whose digest is late gets everything.
-  for (Port port = 0; port < kPortCount; ++port) HandleDigest(port, {});
+  for (Port port = 0; port < kPortCount; ++port) SendDifferences(port, {});
   damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine));
   losses_.HandleEpochBegin();
 }
@@ -83,9 +89,9 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .compute_load = facts.published_compute_load,
                   .loss_epochs = losses_.GetLossEpochs()};
   for (Port port = 0; port < kPortCount; ++port) {
-    local.sessions[port] = monitor_.GetVerifiedSession(port);
+    local.sessions[port] = proven_ports_[port] ? monitor_.GetSession(port) : 0;
     local.capacities[port] = monitor_.GetCapacity(port);
-    if (monitor_.IsStalled(port)) HandleLinkStalled(port);
+    if (monitor_.TakeStall(port)) damper_.RecordStall(port, now_);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }
   local.unresponsive_ports |= local.suspected_ports;  // Whatever the budget of reports.
@@ -95,7 +101,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
   for (Port port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(state_.machine, port);
     if (((local.held_down_ports >> port) & 1U) == 0 || !state_.is_member ||
-        !state_.record.IsLive(link) || !monitor_.IsBetweenHosts(port) ||
+        !state_.record.IsLive(link) || !state_.IsBetweenHosts(port) ||
         !IsUplinkCongested(state_, link)) {
       continue;
     }
@@ -120,8 +126,7 @@ void LinkStateFlooder::ScheduleFlood() {
   if (state_.record.epoch != 0) return;
   const Topology& topology = state_.config.topology;
   for (Port port = 0; port < kPortCount; ++port) {
-    if (topology.HasLink(MakeLinkId(state_.machine, port)) &&
-        monitor_.GetVerifiedSession(port) == 0)
+    if (topology.HasLink(MakeLinkId(state_.machine, port)) && !proven_ports_[port])
       flood_time_ = std::max(flood_time_, link_wait_end_);
   }
 }

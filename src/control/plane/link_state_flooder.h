@@ -30,7 +30,6 @@ class LinkStateFlooder {
   void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
-  void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
   void HandleEpochBegin(const EpochRecord& previous_record);
   void HandleViewChanged() { losses_.RecordDetours(); }
   void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }
@@ -52,6 +51,7 @@ class LinkStateFlooder {
   [[nodiscard]] Time GetProbeDeadline() const { return prober_.GetNextDeadline(); }
 
  private:
+  void SendDifferences(Port port, const LinkStateDigest& digest);
   void ScheduleFlood();
   [[nodiscard]] LinkRole SelectRole(const LinkState& local, Port port) const;
 
@@ -64,6 +64,7 @@ class LinkStateFlooder {
   LossRecorder losses_;
   LinkProber prober_;
   std::bitset<kPortCount> ports_without_digest_;  // They get nothing until their digest arrives.
+  std::bitset<kPortCount> proven_ports_;          // Their connections have delivered a digest.
   std::bitset<kPortCount> silent_ports_;
   std::bitset<kPortCount> connected_ports_;  // At any time.
   Time link_wait_end_{};

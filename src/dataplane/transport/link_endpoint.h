@@ -13,8 +13,6 @@ class LinkEndpoint {
 
   // The driver has lost the port's connection.
   virtual void HandleLinkDown(Port port, Time now) = 0;
-  // The connection is open, but has delivered next to nothing for seconds.
-  virtual void HandleLinkStalled(Port port, Time now) = 0;
   // Consumes the whole frames at the start of `bytes` and returns their size. The driver passes the
   // rest again with the next bytes; it is smaller than kMaxFrameBytes.
   [[nodiscard]] virtual std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) = 0;

@@ -21,11 +21,8 @@ constexpr Duration kMaxLateness = 400ms;
 constexpr Duration kToleratedStall = 260ms;
 constexpr int kSuspicionLatenessFactor = 6;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
-// hung, or the network passes only small packets.
+// hung.
 constexpr Duration kMaxStallTime = 30s;
-// If the neighbor's event loop runs, the connection is at fault, and a new one is likely to work.
-// This is several of its longest retransmission timeouts.
-constexpr Duration kMaxConnectionStallTime = 6s;
 // Delays up to this are normal at full load, and do not lengthen the timeouts of clients.
 constexpr Duration kNormalSchedulingDelay = 100ms;
 constexpr int kSchedulingDelayFactor = 4;
@@ -50,7 +47,6 @@ void UpdateCapacity(float measured_fraction, float& capacity) {
 void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   links_[port].announced_interval = {};
   links_[port].session = session;
-  if (links_[port].missing_probe_bytes > 0) RequireMtuProbe(port);
   RecordSend(port, now);
   RecordReceive(port, now);
 }
@@ -60,23 +56,9 @@ void LinkMonitor::RecordReceive(Port port, Time now) {
   links_[port].ClearSilence();
 }
 
-bool LinkMonitor::RecordDeliveredBytes(Port port, std::size_t byte_count) {
-  std::size_t& missing_bytes = links_[port].missing_probe_bytes;
-  if (missing_bytes == 0) return false;
-  missing_bytes -= std::min(missing_bytes, byte_count);
-  return missing_bytes == 0;
-}
-
-void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval,
-                                  bool is_loop_running) {
+void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval) {
   for (Link& link : links_) {
     if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
-    if (!is_loop_running) link.last_stall_time = now;
-    // Only a link between hosts has a connection that can stall by itself.
-    if (link.announced_interval != Duration{} &&
-        now > std::max(link.last_receive_time, link.last_stall_time) + kMaxConnectionStallTime) {
-      continue;
-    }
     link.last_heartbeat_time = now;
     link.ClearSilence();
     if (interval == Duration{}) continue;
@@ -121,6 +103,12 @@ void LinkMonitor::SetInboundCapacity(Port port, float capacity) {
   Link& link = links_[port];
   link.is_rate_probe_due |= capacity < 1 && link.inbound_capacity == 1;
   link.inbound_capacity = capacity;
+}
+
+bool LinkMonitor::TakeStall(Port port) {
+  Link& link = links_[port];
+  return std::exchange(link.has_stalled, false) ||
+         (link.capacity < kMaxStalledFraction && link.capacity * nominal_rate_ < kMaxStalledRate);
 }
 
 bool LinkMonitor::TakeRateProbe(Port port) {

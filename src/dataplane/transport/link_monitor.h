@@ -25,8 +25,6 @@ class LinkMonitor {
  public:
   // The smallest transmission from which a rate is computed, and so the size of a probe.
   static constexpr std::size_t kSampleBytes = 512;
-  // Fills a packet of any network, so that it stalls on a path that drops large packets.
-  static constexpr std::size_t kMtuProbeBytes = 16 << 10;
   // A link is stalled below both this fraction of its nominal rate and this rate in bytes per
   // second. That is three segments; TCP delivers more unless its retransmission timeouts repeat.
   static constexpr double kMaxStalledFraction = 0.01;
@@ -43,16 +41,12 @@ class LinkMonitor {
   void HandleLinkDown(Port port) { links_[port].session = 0; }
   void RecordReceive(Port port, Time now);
   // Records a heartbeat that has bypassed the connection. Ignores an unknown session. A nonzero
-  // `interval` announces the next one, which lets the link be suspected. `is_loop_running` says
-  // that the neighbor could have sent frames.
-  void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {},
-                       bool is_loop_running = false);
-  // Makes the link's sessions unverified until one has delivered kMtuProbeBytes.
-  void RequireMtuProbe(Port port) { links_[port].missing_probe_bytes = kMtuProbeBytes; }
-  // Returns true if these bytes have verified the session.
-  bool RecordDeliveredBytes(Port port, std::size_t byte_count);
+  // `interval` announces the next one, which lets the link be suspected.
+  void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {});
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
+  // One of the link's connections has delivered next to nothing for seconds.
+  void RecordStall(Port port) { links_[port].has_stalled = true; }
   // Records the fraction of the nominal rate that this machine's CPU time allows on each link.
   void RecordForwardingFraction(float fraction);
   // Records that this process could not run for `delay` before `now`. That time does not count as
@@ -66,29 +60,14 @@ class LinkMonitor {
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
-  // Also returns 0 while the session is unverified.
-  [[nodiscard]] std::uint32_t GetVerifiedSession(Port port) const {
-    return links_[port].missing_probe_bytes == 0 ? links_[port].session : 0;
-  }
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
-  [[nodiscard]] bool IsStalled(Port port) const {
-    return GetCapacity(port) < kMaxStalledFraction &&
-           GetCapacity(port) * nominal_rate_ < kMaxStalledRate;
-  }
+  // Returns true, once, after RecordStall, and always while the measured rate is that of a stall.
+  [[nodiscard]] bool TakeStall(Port port);
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
   [[nodiscard]] Time GetLastReceiveTime(Port port) const { return links_[port].last_receive_time; }
-  // Only such a link has periodic heartbeats.
-  [[nodiscard]] bool IsBetweenHosts(Port port) const {
-    return links_[port].HasPeriodicHeartbeats();
-  }
-  // Returns true if the connection has missed several heartbeats, whatever has bypassed it.
-  [[nodiscard]] bool IsInputStalled(Port port, Time now) const {
-    return links_[port].session != 0 &&
-           now >= links_[port].last_receive_time + 3 * kHeartbeatInterval;
-  }
   // Returns true if a timeout has expired, and DetectSilence or ConfirmSuspicion has not seen that.
   [[nodiscard]] bool IsSilenceCheckDue(Port port, Time now) const {
     const Link& link = links_[port];
@@ -131,13 +110,11 @@ class LinkMonitor {
     }
 
     std::uint32_t session = 0;
-    std::size_t missing_probe_bytes = 0;
     Duration announced_interval{};  // Zero without periodic heartbeats.
     Time announcement_time{};
     DecayingMaximum heartbeat_lateness;  // Through loss, queues and scheduling.
     Time last_receive_time{};
     Time last_heartbeat_time{};
-    Time last_stall_time{};  // Of the neighbor's event loop.
     Time last_send_time{};
     Time last_padding_time{};  // When TakeHeartbeat last returned true.
     Timeout silence;
@@ -147,6 +124,7 @@ class LinkMonitor {
     float capacity = 1;
     float inbound_capacity = 1;
     bool is_rate_probe_due = false;
+    bool has_stalled = false;
   };
 
   [[nodiscard]] static Duration GetLateness(const Link& link);

@@ -107,18 +107,11 @@ TEST(LinkMonitorTest, ConfirmsNoSuspicionBeforeLateProcessHasReadItsInput) {
   EXPECT_FALSE(monitor.ConfirmSuspicion(0, 7s));
 }
 
-TEST(LinkMonitorTest, GivesUpSoonerOnSilentConnectionWhileNeighborsLoopRuns) {
-  const auto find_detection_time = [](Time stall_end) {
-    LinkMonitor monitor = MakeConnectedMonitor();
-    Time now{};
-    for (; !monitor.DetectSilence(0, now); now += 20ms) {
-      monitor.RecordHeartbeat(kSession, now, 20ms, /*is_loop_running=*/now > stall_end);
-    }
-    return now;
-  };
-  EXPECT_EQ(find_detection_time(0s), 6s + 700ms);
-  EXPECT_EQ(find_detection_time(10s), 16s + 700ms);
-  EXPECT_EQ(find_detection_time(kNever), 30s + 700ms);
+TEST(LinkMonitorTest, PeriodicHeartbeatsExcuseSilentConnectionForHalfAMinute) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  Time now{};
+  for (; !monitor.DetectSilence(0, now); now += 20ms) monitor.RecordHeartbeat(kSession, now, 20ms);
+  EXPECT_EQ(now, 30s + 700ms);
 }
 
 TEST(LinkMonitorTest, SuspectsNoLinkWithoutPeriodicHeartbeats) {

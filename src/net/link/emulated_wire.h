@@ -39,7 +39,6 @@ class EmulatedWire final : public LinkChannel {
                     channel_->GetBusyTime(byte_count));
   }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
-  [[nodiscard]] bool DetectStall(Time now) override { return channel_->DetectStall(now); }
   [[nodiscard]] std::uint64_t ReadSentBytes() const override { return channel_->ReadSentBytes(); }
 
  private:

@@ -121,7 +121,6 @@ void HeartbeatChannel::ReceiveDatagrams(const FileDescriptor& socket) {
 void HeartbeatChannel::SendHeartbeat(Port port, LinkHeartbeat heartbeat) const {
   const LinkState& link = links_[port];
   heartbeat.session = link.session;
-  heartbeat.is_loop_running = ReadClock() < round_time_.load() + kMaxRoundInterval ? 1 : 0;
   if (heartbeat.session == 0 || !link.addresses) return;
   std::unique_lock lock(remote_address_mutex_);
   const TcpAddress address = link.addresses->remote;

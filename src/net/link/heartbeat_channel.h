@@ -17,9 +17,7 @@ namespace hulmesh {
 struct LinkHeartbeat {
   std::uint32_t session = 0;  // Of the link. It tells the port, and keeps strangers out.
   std::uint8_t interval_milliseconds = 0;  // Until the next one; 0 unless they are periodic.
-  std::uint8_t is_wake_up : 1 = 0;
-  std::uint8_t is_loop_running : 1 = 0;  // The event loop has recently finished a round.
-  std::uint8_t reserved : 6 = 0;
+  std::uint8_t is_wake_up = 0;
   StallReport stall_report;
 };
 
@@ -35,9 +33,6 @@ struct LinkHeartbeat {
 // not wait at each hop. Measurements: journal/event-loop.md.
 class HeartbeatChannel {
  public:
-  // Rounds are at most 250 ms apart unless the event loop is stalled.
-  static constexpr Duration kMaxRoundInterval = std::chrono::milliseconds(500);
-
   // To other hosts, while steps run and otherwise. The detection time is a multiple of it.
   static constexpr Duration kActiveInterval = std::chrono::milliseconds(40);
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
@@ -51,7 +46,6 @@ class HeartbeatChannel {
   // Publishes a link's session, or 0 to stop its heartbeats, and the time of its latest frame.
   // Postpones the thread's wake-up, so that it sleeps while all neighbors are local and get frames.
   void SetLinkState(Port port, std::uint32_t session, Time last_send_time);
-  void RecordRound(Time now) { round_time_.store(now, std::memory_order_relaxed); }
   // Selects kActiveInterval until `time`.
   void SetActiveUntil(Time time) { active_end_.store(time, std::memory_order_relaxed); }
   void SendStallReport(StallReport report) const;
@@ -96,7 +90,6 @@ class HeartbeatChannel {
   std::array<LinkState, kPortCount> links_{};
   mutable std::mutex remote_address_mutex_;
   bool has_wake_up_ = false;
-  std::atomic<Time> round_time_{};
   std::atomic<Time> active_end_{};
   std::atomic<Time> wake_time_;
   std::atomic<Duration> latest_delay_{};

@@ -78,19 +78,6 @@ TEST_F(HeartbeatChannelTest, SendsPeriodicallyToRemoteNeighborWhileLinkHasSessio
   EXPECT_EQ(latest_heartbeat_.interval_milliseconds * 1ms, HeartbeatChannel::kActiveInterval);
 }
 
-TEST_F(HeartbeatChannelTest, SaysWhetherEventLoopHasRunRecently) {
-  HeartbeatChannel sender = MakeSender(/*uses_tcp=*/true);
-  sender.SetLinkState(1, 7, ReadClock());
-  for (const bool is_running : {true, false}) {
-    sender.RecordRound(is_running ? ReadClock() + 1h : Time{});
-    const std::size_t max_count = ports_.size() + 100;
-    while (ReceivePorts(ports_.size() + 1).size() < max_count &&
-           (latest_heartbeat_.is_loop_running != 0) != is_running) {
-    }
-    EXPECT_EQ(latest_heartbeat_.is_loop_running != 0, is_running);
-  }
-}
-
 TEST_F(HeartbeatChannelTest, IgnoresDatagramsWithoutTheSessionOfALink) {
   const FileDescriptor socket = BindUdpSocket(MakeAddress(2));
   for (const Bytes& datagram :

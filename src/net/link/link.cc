@@ -90,9 +90,9 @@ std::size_t Link::Receive(const PollSet& poll_set, LinkEndpoint& endpoint) {
 
 std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   const Time now = ReadClock();
-  if (is_reset_requested_) Disconnect(endpoint, now);
+  if (is_reset_requested_ || (tcp_ != nullptr && tcp_->DetectFailure(now)))
+    Disconnect(endpoint, now);
   channel_->Update(now);
-  if (channel_->DetectStall(now)) endpoint.HandleLinkStalled(port_, now);
   if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
   padding_bytes_ += channel_->TakeProbeBytes(now);
   if (measurement_.end_time != kNever) AdvanceMeasurement(now);

@@ -39,8 +39,6 @@ class LinkChannel {
   [[nodiscard]] virtual Duration GetBusyTime(std::size_t byte_count) const = 0;
   // Returns the bytes of padding that the channel needs now to measure its rate.
   [[nodiscard]] virtual std::size_t TakeProbeBytes(Time /*now*/) { return 0; }
-  // Returns true, repeatedly, while the connection delivers next to nothing.
-  [[nodiscard]] virtual bool DetectStall(Time /*now*/) { return false; }
   // Returns the bytes of the present connection that have left this host's kernel.
   [[nodiscard]] virtual std::uint64_t ReadSentBytes() const = 0;
 };

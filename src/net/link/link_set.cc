@@ -176,7 +176,6 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   wakes_neighbors_ = batching_delay >= kMinInterruptedDelay;  // Their delays are similar.
   WakeNeighbors();
   const Time now = ReadClock();
-  heartbeats_.RecordRound(now);
   const std::uint64_t step_count = node_.GetEndedStepCount();
   if (std::exchange(decided_step_count_, step_count) != step_count ||
       link_bytes >= kActiveRoundBytes) {
@@ -186,7 +185,11 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   if (const std::optional<StallReport> report = stalls_.FinishWindow(now, thread_times_.Read())) {
     heartbeats_.SendStallReport(*report);
   }
-  node_.GetLinkMonitor().RecordForwardingFraction(stalls_.GetForwardingFraction());
+  LinkMonitor& monitor = node_.GetLinkMonitor();
+  monitor.RecordForwardingFraction(stalls_.GetForwardingFraction());
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (links_[port].TakeStall()) monitor.RecordStall(port);
+  }
 }
 
 LinkConnector::Demands LinkSet::GetDemands() const {
@@ -199,8 +202,7 @@ void LinkSet::HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat) {
   const Time now = ReadClock();
   LinkMonitor& monitor = node_.GetLinkMonitor();
   monitor.RecordSchedulingDelay(heartbeats_.TakeSchedulingDelay(now), now);
-  monitor.RecordHeartbeat(heartbeat.session, now, heartbeat.interval_milliseconds * 1ms,
-                          heartbeat.is_loop_running != 0);
+  monitor.RecordHeartbeat(heartbeat.session, now, heartbeat.interval_milliseconds * 1ms);
   stalls_.RecordReport(port, heartbeat.stall_report, now);
 }
 

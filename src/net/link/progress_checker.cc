@@ -20,8 +20,8 @@ ProgressChecker::ProgressChecker(double nominal_rate)
     : min_rate_(nominal_rate > 0 ? LinkMonitor::kMaxStalledFraction * nominal_rate
                                  : kMinUnlimitedRate) {}
 
-bool ProgressChecker::DetectStall(const TcpCounters& counters, std::uint64_t written_bytes,
-                                  Time now) {
+Progress ProgressChecker::CheckProgress(const TcpCounters& counters, std::uint64_t written_bytes,
+                                        Time now) {
   next_time_ = now + kCheckInterval;
   const Duration interval = now - std::exchange(previous_time_, now);
   const std::uint64_t interval_bytes =
@@ -39,12 +39,17 @@ bool ProgressChecker::DetectStall(const TcpCounters& counters, std::uint64_t wri
     if (static_cast<double>(interval_bytes) <
         LinkMonitor::kMaxStalledRate * ConvertToSeconds(interval))
       backlog_->backoff_time += interval;
-    if (is_slow && !is_receiver_late)
+    if (interval_bytes > 0) backlog_->progress_time = now;
+    if (is_slow && !is_receiver_late) {
+      if (now - backlog_->progress_time >= kMaxStallTime) return Progress::kStopped;
       return elapsed_time >= kMaxStallTime &&
-             backlog_->backoff_time >= kMinBackoffCount * kCheckInterval;
+                     backlog_->backoff_time >= kMinBackoffCount * kCheckInterval
+                 ? Progress::kStalled
+                 : Progress::kNormal;
+    }
   }
-  backlog_ = {now, counters, written_bytes};
-  return false;
+  backlog_ = {now, counters, written_bytes, now};
+  return Progress::kNormal;
 }
 
 }  // namespace hulmesh

@@ -7,25 +7,33 @@
 
 namespace hulmesh {
 
-// Detects a TCP connection that stays open, but delivers next to nothing, as on a cable with heavy
-// loss. That is too little for the samples of a RateEstimator. Uses no clock or socket.
+enum class Progress : std::uint8_t {
+  kNormal,
+  // Under 1% of the nominal rate, and in several of the seconds hardly a segment, as on a cable
+  // with heavy loss. A congested path is slow, but steady.
+  kStalled,
+  kStopped,  // Not a byte, as on a path that drops large packets.
+};
+
+// Detects a TCP connection that stays open, but delivers next to nothing.
+// That is too little for the samples of a RateEstimator. Uses no clock or socket.
 class ProgressChecker {
  public:
   // `nominal_rate` is in bytes per second, and 0 for an unlimited link.
   explicit ProgressChecker(double nominal_rate);
 
   [[nodiscard]] bool IsDue(Time now) const { return now >= next_time_; }
-  // Takes the counters and the total of written bytes. Returns true if the same bytes have waited
-  // for seconds, although the receiver had room, while under 1% of the nominal rate got through,
-  // and in several of these seconds hardly a segment. A congested path is slow, but steady.
-  [[nodiscard]] bool DetectStall(const TcpCounters& counters, std::uint64_t written_bytes,
-                                 Time now);
+  // Takes the counters and the total of written bytes. Returns kNormal unless the same bytes have
+  // waited for seconds, although the receiver had room.
+  [[nodiscard]] Progress CheckProgress(const TcpCounters& counters, std::uint64_t written_bytes,
+                                       Time now);
 
  private:
   struct Backlog {
     Time time{};
     TcpCounters counters;
     std::uint64_t written_bytes = 0;
+    Time progress_time{};
     Duration backoff_time{};  // The total of the check intervals that delivered hardly a segment.
   };
 

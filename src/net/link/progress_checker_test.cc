@@ -13,7 +13,8 @@ int FindStallSecond(double nominal_rate, std::uint64_t rate, std::uint64_t backl
   ProgressChecker checker(nominal_rate);
   TcpCounters counters;
   for (int second = 0; second < 60; ++second) {
-    if (checker.DetectStall(counters, counters.acknowledged_bytes + backlog_bytes, second * 1s))
+    if (checker.CheckProgress(counters, counters.acknowledged_bytes + backlog_bytes, second * 1s) !=
+        Progress::kNormal)
       return second;
     counters.acknowledged_bytes += rate;
     counters.receiver_limited_time += receiver_limited_time_per_second;
@@ -25,6 +26,17 @@ TEST(ProgressCheckerTest, DetectsBacklogThatHardlyMoves) {
   EXPECT_EQ(FindStallSecond(125e6, 2'000, 256'000), 5);
   EXPECT_EQ(FindStallSecond(0, 2'000, 256'000), 5);
   EXPECT_EQ(FindStallSecond(125e6, 0, 100), 5);
+}
+
+TEST(ProgressCheckerTest, ConnectionStopsOnlyAfterFiveSecondsWithoutAByte) {
+  ProgressChecker checker(0);
+  TcpCounters counters;
+  for (int second = 0; second < 20; ++second) {
+    counters.acknowledged_bytes += second % 5 == 0 ? 1 : 0;
+    EXPECT_EQ(checker.CheckProgress(counters, 256'000, second * 1s),
+              second < 5 ? Progress::kNormal : Progress::kStalled);
+  }
+  EXPECT_EQ(checker.CheckProgress(counters, 256'000, 20s), Progress::kStopped);
 }
 
 TEST(ProgressCheckerTest, AcceptsIdleAndSlowLinksAndLateReceivers) {
@@ -44,11 +56,11 @@ TEST(ProgressCheckerTest, DistinguishesOneBackoffFromRepeatedOnes) {
     ProgressChecker checker(0);
     TcpCounters counters;
     Time now{};
-    bool has_stalled = checker.DetectStall(counters, 256'000, now);
+    bool has_stalled = checker.CheckProgress(counters, 256'000, now) == Progress::kStalled;
     for (const std::uint64_t kilobytes : kilobytes_per_second) {
       counters.acknowledged_bytes += 1000 * kilobytes;
       now += 1s;
-      has_stalled |= checker.DetectStall(counters, 256'000, now);
+      has_stalled |= checker.CheckProgress(counters, 256'000, now) == Progress::kStalled;
     }
     return has_stalled;
   };

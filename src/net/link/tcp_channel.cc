@@ -95,11 +95,13 @@ void TcpChannel::MeasureRate() {
   group_->rate_fraction = estimator_->GetFraction();
 }
 
-bool TcpChannel::DetectStall(Time now) {
+bool TcpChannel::DetectFailure(Time now) {
   const BufferedSocket& socket = connection_.socket;
-  return socket.IsOpen() && progress_.IsDue(now) &&
-         progress_.DetectStall(ReadTcpCounters(socket.GetDescriptor()), socket.GetWrittenBytes(),
-                               now);
+  if (!socket.IsOpen() || !progress_.IsDue(now)) return false;
+  const Progress progress = progress_.CheckProgress(ReadTcpCounters(socket.GetDescriptor()),
+                                                    socket.GetWrittenBytes(), now);
+  if (progress == Progress::kStalled) group_->has_stalled = true;
+  return progress == Progress::kStopped;
 }
 
 std::size_t TcpChannel::GetBudget(std::size_t queued_bytes, Time /*now*/) {

@@ -25,6 +25,10 @@ class TcpChannel final : public LinkChannel {
   void JoinGroup(const TcpChannel& node_channel);
 
   void SetNominalRate(double nominal_rate, Time now) override;
+  // Checks the connection's progress, and returns true if it has stopped.
+  [[nodiscard]] bool DetectFailure(Time now);
+  [[nodiscard]] bool TakeStall() { return group_->has_stalled.exchange(false); }
+
   void HandleDisconnection() override;
   void Update(Time now) override;
 
@@ -38,7 +42,6 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override {
     return estimator_ ? estimator_->TakeProbeBytes(now) : 0;
   }
-  [[nodiscard]] bool DetectStall(Time now) override;
   [[nodiscard]] std::uint64_t ReadSentBytes() const override {
     return ReadTcpCounters(connection_.socket.GetDescriptor()).sent_bytes;
   }

@@ -44,6 +44,7 @@ class TcpConnectionGroup {
 
   std::atomic<double> rate_fraction = 1;  // Both as in RateEstimator.
   std::atomic<bool> is_congested = false;
+  std::atomic<bool> has_stalled = false;
 
  private:
   std::mutex mutex_;  // Guards the following, and the sockets and counters of the members.

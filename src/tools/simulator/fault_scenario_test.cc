@@ -669,25 +669,6 @@ TEST_P(FaultScenarioTest, RetainsUnclaimedResultForTheWholePeriodAfterALateCommi
   EXPECT_EQ(FetchResult(step), FetchStatus::kExpired);
 }
 
-TEST_P(FaultScenarioTest, ProbesHeldDownLinkBetweenHostsEveryTwoSeconds) {
-  StartRun(MakeStorageSetup());
-  const LinkId link = MakeLinkId(kRank, 0);
-  for (int reset = 0; reset < 2; ++reset) {
-    GetCluster().GetNetwork().ResetConnection(link);
-    scheduler_.RunFor(2s);
-  }
-  SimulatedProcess& process = *GetCluster().FindProcess(kRank);
-  LinkMonitor& monitor = process.GetLinkMonitor();
-  // Only a neighbor on another host announces its heartbeat interval.
-  monitor.RecordHeartbeat(monitor.GetSession(0), scheduler_.GetTime(), 1min);
-  const std::uint64_t start_bytes = process.GetNode().GetLinkByteCounts(0).control_bytes;
-  scheduler_.RunFor(5s);
-  ASSERT_FALSE(run_->checker.history.GetEpochs().back().IsLive(link));
-  const std::uint64_t byte_count =
-      process.GetNode().GetLinkByteCounts(0).control_bytes - start_bytes;
-  EXPECT_EQ(byte_count / LinkMonitor::kMtuProbeBytes, 3);
-}
-
 // The machine reads the worker's heartbeat and a token in one round of its event loop.
 TEST_P(FaultScenarioTest, UsesWorkerThatHasResumedDuringItsMachinesPause) {
   RandomSetup setup = MakeSetup(ExpertMode::kClient);
