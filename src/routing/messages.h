@@ -34,10 +34,9 @@ struct Request {
   // machine may drop such a request.
   bool is_optional = false;
   std::uint16_t source_count = 0;  // The ranks of the step.
-  std::vector<SourceSample>
-      samples;           // Of the subtree's batches that have begun since the last one.
-  bool is_held = false;  // A source waits for a wave with a schedule, or for a timeout.
-  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples, is_held)
+  // Of the subtree's batches that have begun since the last one.
+  std::vector<SourceSample> samples;
+  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples)
 };
 
 // When a source sends the tokens that are not due yet.
@@ -60,10 +59,11 @@ struct Wave {
   // step.
   Bytes surcharges;
   Bytes layer_surcharges;
-  bool holds_next_step = false;  // In the last wave: the layer's next step waits for its prices.
-  bool is_skewed = false;        // In the last wave: the mean link allows the load promise.
+  // In the last wave: the least time over which sources spread the layer's next step until a wave.
+  float start_seconds = 0;
+  bool is_skewed = false;  // In the last wave: the mean link allows the load promise.
   HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
-                 holds_next_step, is_skewed)
+                 start_seconds, is_skewed)
 };
 
 // What has happened in a subtree since its last report.

@@ -16,11 +16,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // A source holds its tokens at most this long for a step's first prices.
-constexpr float kMaxHoldSeconds = 5;
-// A held step of at least this duration sends this share of its tokens at once. They keep the links
-// busy during the hold, and feedback makes up for their routes.
-constexpr Duration kMinPrefilledDuration = 600ms;
-constexpr float kPrefilledShare = 0.12F;
+constexpr double kMaxHoldSeconds = 5;
+// A layer's first step starts at its full pace if it takes at least this long, since feedback then
+// makes up for its first routes. A step of half that time starts at a quarter of its pace.
+constexpr double kMinUnslowedSeconds = 0.7;
 // Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
 // them.
 constexpr float kMinPricedTermCount = 30;
@@ -194,19 +193,15 @@ class TreeRouter final : public Router {
     const bool is_paced = !is_optional && control_bytes >= min_control_bytes;
     const bool allows_waves = control_bytes >= min_control_bytes ||
                               mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
-    // Pipelined short steps are not held, since the root would run all their solvers at once.
-    // A short step gets no feedback, so only its hold gives a new layer prices.
-    const bool is_held = limits_link_load && layer.holds_next_step &&
-                         (surcharges || !is_paced || context_.is_latest_step_skewed) &&
-                         (is_paced || (allows_waves && !surcharges && !HasOtherActiveStep(id)));
-    // Only a paced step is certain to get a last wave that decides this again.
-    if (is_held && !is_paced) layer.holds_next_step = false;
+    // A short step gets no feedback, so a new layer waits once for its prices. Pipelined steps do
+    // not, since the root would run all their solvers at once.
+    const bool is_held = limits_link_load && !is_paced && allows_waves && !surcharges &&
+                         !HasOtherActiveStep(id) && !std::exchange(layer.was_held, true);
 
     Step& step = GetStep(id);
     if (step.batch != nullptr) WithdrawBatch(step);
     step.request = {id, static_cast<std::uint16_t>(request.layer), is_two_call,
                     !is_paced && !is_held, static_cast<std::uint16_t>(source_count)};
-    step.is_held |= is_held;
     step.expiry_time = step.request.is_optional ? now + kShortStepLifetime : now;
     // A token of the sample has about one byte per slot, and the root has several links. In a
     // short step, no feedback moves tokens off those links.
@@ -225,11 +220,14 @@ class TreeRouter final : public Router {
       // only if the layer has prices.
       const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
       const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
-      const bool is_prefilled = is_held && expected_duration >= kMinPrefilledDuration;
+      double seconds = std::max<double>(context_.ConvertToLinkSeconds(bytes), layer.start_seconds);
+      if (is_paced && IsAdaptive() && !surcharges && context_.is_latest_step_skewed) {
+        seconds = std::max(seconds, std::min(kMaxHoldSeconds,
+                                             kMinUnslowedSeconds * kMinUnslowedSeconds / seconds));
+      }
       batch->SetSchedule(
-          now, {.released_share = is_prefilled ? kPrefilledShare : 0,
-                .timeout_seconds = is_held ? kMaxHoldSeconds : 0,
-                .remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
+          now, {.timeout_seconds = static_cast<float>(is_held ? kMaxHoldSeconds : 0),
+                .remaining_seconds = static_cast<float>(seconds),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
     if (step.request.is_optional && IsAdaptive() && allows_waves &&
@@ -287,7 +285,8 @@ class TreeRouter final : public Router {
     HolderOrder holder_order;
     std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
     LayerLevels levels;                       // At the root.
-    bool holds_next_step = true;              // As in Wave.
+    float start_seconds = 0;                  // As in Wave.
+    bool was_held = false;
   };
   struct Step {
     std::shared_ptr<StepRelay> relay;
@@ -297,7 +296,6 @@ class TreeRouter final : public Router {
     Time expiry_time{};
     std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
     bool is_urgent = false;             // A source waits for the root to get them.
-    bool is_held = false;               // A source of the subtree waits for prices.
     bool has_old_placement = false;     // Its prices do not suit the layer's later steps.
     Time wave_time{};
     std::unique_ptr<StepController> controller;  // At the root.
@@ -388,7 +386,6 @@ class TreeRouter final : public Router {
       Step& step = GetStep(request.step);
       std::ranges::move(std::exchange(request.samples, {}), std::back_inserter(step.samples));
       step.is_urgent |= !request.is_optional;
-      step.is_held |= request.is_held;
       if (step.batch == nullptr && step.is_urgent) step.request = request;
       if (position_.parent_port) return;
       // The root decodes them here, where the caller expects CorruptData.
@@ -406,7 +403,6 @@ class TreeRouter final : public Router {
     if (step.samples.empty()) return;
     Request request = step.request;
     request.is_optional = !std::exchange(step.is_urgent, false);
-    request.is_held = step.is_held;
     request.samples = std::exchange(step.samples, {});
     PassRequest(step, std::move(request), now);
   }
@@ -444,7 +440,7 @@ class TreeRouter final : public Router {
       if (wave.is_last) layer.levels = {};
     } else if (!wave.layer_surcharges.empty()) {
       layer.surcharges = ShareValue(wave.layer_surcharges);
-      layer.holds_next_step = wave.holds_next_step;
+      layer.start_seconds = wave.start_seconds;
       context_.is_latest_step_skewed = wave.is_skewed;
       if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);
       latest_layer_ = wave.layer;

@@ -17,8 +17,8 @@ constexpr Duration kMaxSolverTimePerPoll = std::chrono::milliseconds(6);
 constexpr double kBackgroundSolverShare = 0.25;
 // The prior's levels count as this many batches, which bounds the first gradient steps.
 constexpr int kPriorBatchCount = 8;
-// In a step of fewer round trips, feedback has no time to remove the solver's noise.
-constexpr double kMinCorrectedRoundTripCount = 4;
+// Each link of a small graph gets enough records from fewer tokens than the sample has.
+constexpr double kMaxSolvedTokensPerLink = 64;
 // Tokens that are worth no further wave.
 constexpr float kNegligibleShare = 0.01F;
 // The waves end when all tokens are released, and this share is reported.
@@ -26,46 +26,32 @@ constexpr float kMinLearnedShare = 0.75F;
 // One report moves the levels at most this share of the way, which is stable even if the loads
 // respond three times as much as assumed.
 constexpr float kMaxReportWeight = 0.6F;
-// The solver and one correction need this many round trips.
-constexpr double kMinLearningRoundTripCount = 3;
 // However long a round trip is, sources take this share of the busiest link's time for feedback.
 constexpr double kMinPacedShare = 0.7;
 // Waves carry no prices while sources keep starting, and fewer than this share of them have.
 constexpr float kMinStartedShare = 0.9F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
-// These load ratios are the root's estimates; journal/bugs/NW11-late-prices.md. The router cannot
-// reach 1.2 if a lower bound on the busiest link is above the first (journal/routing-replicas.md).
-// A step has little margin if its mean link is above the second.
+// The load ratio that the router promises for skewed steps.
+constexpr double kPromisedRatio = 1.2;
+// It cannot keep that promise if a lower bound on the busiest link is above this ratio.
 constexpr double kMaxSkewedBoundRatio = 1.17;
-constexpr double kMaxUnstretchedMeanRatio = 0.5;
-// The same in a layer's first step, whose solver starts from no prices.
-constexpr double kMaxUnstretchedFirstMeanRatio = 0.35;
-// A layer's steps are held while its busiest link is above the first, and stretched above the
-// second.
-constexpr double kMaxUnheldLoadRatio = 1.1;
-constexpr double kMaxUnstretchedLoadRatio = 1.15;
-// Feedback is late in a step of fewer round trips than the first. Stored prices then give up
-// to 1.35 times the ratio of the solver's, so the steps are held above the second.
-constexpr double kMinTimelyRoundTripCount = 5;
-constexpr double kMaxUncorrectedLoadRatio = 0.88;
-// Up to this ratio of the mean link, stored prices lose little, and kMaxUnheldLoadRatio applies.
-constexpr double kMaxUncorrectedMeanRatio = 0.3;
 // The weight of one step in its layer's bound, whose estimates have outliers of 9%.
 constexpr double kBoundRatioWeight = 1.0 / 3;
-// A layer's ratio falls by at most this much a step, from at most this value.
-constexpr double kLoadRatioDecay = 0.01;
-constexpr double kMaxRetainedLoadRatio = 1.2;
-// A stretched step would have had a load ratio that is about this much higher.
-constexpr double kStretchLoadRatioGain = 0.05;
-// It lasts this many round trips, but at most this multiple of its busiest link's time.
-constexpr double kStretchedRoundTripCount = 6;
-constexpr double kMaxStretchFactor = 2;
-// A step that cannot keep the load promise lasts this many. Round trips grow with the queues of the
-// slower resource, so this limits the pace only on saturated CPUs.
-constexpr double kUnskewedRoundTripCount = 2;
-// Above this ratio of the mean link, a stretched step lasts twice as many round trips.
-constexpr double kMaxSingleStretchMeanRatio = 0.8;
+// The loads of a solver that is still running, or of the first reports alone, exceed the bound.
+constexpr double kProvisionalBoundShare = 0.85;
+// A step whose prices were for other demand needs this many times the round trips.
+constexpr double kNewDemandFactor = 2;
+// With fewer round trips, a step's stored prices get worse. Round trips grow with the queues of the
+// slower resource, so this limits the pace only on saturated CPUs and on long links.
+constexpr double kMinRoundTripCount = 2;
+// For its feedback, a step takes at most this multiple of its busiest link's time.
+constexpr double kMaxFeedbackFactor = 2;
+
+double GetSolvedTokenCount(const RoutingContext& context) {
+  return std::min<double>(context.options.sample_size,
+                          kMaxSolvedTokensPerLink * context.graph->GetUsableLinkCount());
+}
 
 std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
   const ClusterConfig& config = context.config;
@@ -107,7 +93,6 @@ StepController::StepController(RoutingContext& context, const Request& request, 
 
 void StepController::MergeRequest(const Request& request) {
   request_.is_optional &= request.is_optional;
-  request_.is_held |= request.is_held;
 }
 
 void StepController::AddSamples(std::span<const SourceSample> samples, Time now) {
@@ -133,7 +118,6 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   const std::uint32_t wave = next_report_++;
   has_report_ = true;
   round_trip_time_ = now - waves_[wave].time;
-  max_round_trip_time_ = std::max(max_round_trip_time_, round_trip_time_);
   has_new_sources_ = sample_time_ > waves_[wave].time;
   source_count_ = std::max(source_count_, counters[CounterLayout::kSourceCountIndex]);
   token_count_ -= static_cast<float>(counters[CounterLayout::kWithdrawnCountIndex]);
@@ -178,36 +162,52 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
 void StepController::UpdateSwitchBytes() {
   if (std::exchange(switch_sample_count_, sample_count_) == sample_count_) return;
   switch_bytes_ = switch_.ComputeBytes(*context_.placement, request_.layer, *context_.graph);
+  mean_load_ratio_ = demand_.GetMeanCombineBytes() / switch_bytes_;
 }
 
 void StepController::ClassifyDemand() {
   UpdateSwitchBytes();
-  mean_load_ratio_ = demand_.GetMeanCombineBytes() / switch_bytes_;
   has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
                     !demand_.IsSimilarTo(levels_.demand);
   // Until the solver has its bound, the latest comparable step decides.
-  bound_ratio_ = std::max(mean_load_ratio_, has_new_demand_ ? 0 : levels_.bound_ratio);
-  is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio &&
-               (!levels_.phase.empty() || context_.is_latest_step_skewed || request_.is_held);
-  if (request_.is_optional) return;
-  is_paced_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) >=
-              kMinGuidedSeconds;
-  is_held_ = is_skewed_ && request_.is_held;
-  // A short first step needs no feedback, so the last wave releases all of its tokens.
-  is_sending_finished_ |= !is_paced_ && levels_.phase.empty();
+  bound_ratio_ = has_new_demand_ ? 0 : levels_.bound_ratio;
+  // A short first step gets no feedback, so the last wave releases all of its tokens.
+  const bool is_short_first_step =
+      !request_.is_optional && levels_.phase.empty() &&
+      context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) < kMinGuidedSeconds;
+  is_sending_finished_ |= is_short_first_step;
+  is_held_ = is_short_first_step && IsSkewed();
 }
 
-bool StepController::IsStretched() const {
-  return is_skewed_ && is_paced_ &&
-         (levels_.load_ratio > kMaxUnstretchedLoadRatio || (has_new_demand_ && !is_held_) ||
-          mean_load_ratio_ >
-              (levels_.phase.empty() ? kMaxUnstretchedFirstMeanRatio : kMaxUnstretchedMeanRatio));
+bool StepController::IsSkewed() const {
+  return std::max(mean_load_ratio_, bound_ratio_) <= kMaxSkewedBoundRatio;
 }
 
-double StepController::EstimateLoadRatio() const {
-  if (!objectives_ || reported_count_ <= 0) return 0;
-  const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
-  return peak_bytes * token_count_ / reported_count_ / switch_bytes_;
+// After n round trips, the busiest link exceeds its bound by a share of about the mean link's load
+// ratio over n. That must fit into the margin of the promise; journal/routing-pace.md.
+double StepController::ComputeRoundTripCount() const {
+  if (!IsSkewed()) return kMinRoundTripCount;
+  // A host's links carry a record where its port on the switch carries a row.
+  const ClusterConfig& config = context_.config;
+  const double port_ratio = std::max(
+      context_.sizes.GetDispatchBytes() / static_cast<double>(config.GetDispatchRowBytes()),
+      context_.sizes.GetTermBytes() / static_cast<double>(config.GetResultRowBytes()));
+  const double bound_ratio =
+      std::min(kMaxSkewedBoundRatio, std::max({port_ratio, mean_load_ratio_, bound_ratio_}));
+  const double excess = (has_new_demand_ ? kNewDemandFactor : 1) * mean_load_ratio_;
+  return std::max(kMinRoundTripCount, excess / (kPromisedRatio / bound_ratio - 1));
+}
+
+// On saturated CPUs the round trips grow once the sources send, which the layer's last step shows.
+double StepController::GetFeedbackSeconds(bool is_solving) const {
+  if (!objectives_) return 0;
+  const double count = ComputeRoundTripCount();
+  const double round_trip_seconds =
+      ConvertToSeconds(std::max(round_trip_time_, levels_.round_trip_time));
+  const double solver_seconds =
+      is_solving ? GetSolverBatchSeconds() * solver_token_limit_ / solver_.GetBatchSize() : 0;
+  return std::min(kMaxFeedbackFactor * expected_seconds_, count * round_trip_seconds) +
+         count * solver_seconds;
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
@@ -225,11 +225,10 @@ void StepController::ScheduleSolver(Time now) {
     }
     objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
   }
-  const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
-                        kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
-  if ((is_short || request_.is_optional) && !IsAwaitingSchedule() && solver_token_limit_ == 0 &&
-      levels_.graph == context_.graph && levels_.placement == context_.placement &&
-      demand_.IsSimilarTo(levels_.demand)) {
+  // The layer's prices suffice for known demand, unless a paced step has little margin.
+  if (solver_token_limit_ == 0 && !IsHolding() && levels_.graph == context_.graph &&
+      levels_.placement == context_.placement && demand_.IsSimilarTo(levels_.demand) &&
+      (request_.is_optional || ComputeRoundTripCount() <= kMinRoundTripCount)) {
     return;
   }
   if (!IsSolving()) solver_time_ = now;
@@ -239,7 +238,7 @@ void StepController::ScheduleSolver(Time now) {
   const double remaining_count = std::max(0, solver_token_limit_ - solver_.GetRoutedCount());
   solver_token_limit_ =
       solver_.GetRoutedCount() +
-      static_cast<int>(std::lerp(remaining_count, context_.options.sample_size, new_share));
+      static_cast<int>(std::lerp(remaining_count, GetSolvedTokenCount(context_), new_share));
 }
 
 void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
@@ -285,28 +284,7 @@ double StepController::GetPacedSeconds() const {
   const double seconds = std::clamp(expected_seconds_ - ConvertToSeconds(round_trip_time_),
                                     kMinPacedShare * expected_seconds_,
                                     context_.options.paced_share * expected_seconds_);
-  // If a layer's first prices take long, its tokens wait for them as far as the links would be the
-  // limit without any.
-  const double unpriced_seconds =
-      kUnpricedPeakRatio *
-      context_.ConvertToLinkSeconds(demand_.GetMeanBytes(request_.is_two_call));
-  const double learning_seconds =
-      is_priced_ && levels_.phase.empty()
-          ? std::min(unpriced_seconds,
-                     kMinLearningRoundTripCount * ConvertToSeconds(round_trip_time_))
-          : 0;
-  // On saturated CPUs, the round trips grow once the sources send.
-  const Duration loaded_round_trip_time =
-      std::max({round_trip_time_, max_round_trip_time_, levels_.round_trip_time});
-  const double round_trip_count =
-      kStretchedRoundTripCount * (mean_load_ratio_ > kMaxSingleStretchMeanRatio ? 2 : 1);
-  const double feedback_seconds =
-      IsStretched()              ? round_trip_count * ConvertToSeconds(loaded_round_trip_time)
-      : is_paced_ && !is_skewed_ ? kUnskewedRoundTripCount * ConvertToSeconds(round_trip_time_)
-                                 : 0;
-  return std::max({seconds, learning_seconds,
-                   std::min(kMaxStretchFactor * expected_seconds_, feedback_seconds),
-                   GetMinWaveSeconds()});
+  return std::max({seconds, GetFeedbackSeconds(IsSolving()), GetMinWaveSeconds()});
 }
 
 Time StepController::GetNextWaveTime() const {
@@ -325,12 +303,15 @@ Time StepController::GetNextWaveTime() const {
   return next_wave_time_;
 }
 
+double StepController::GetSolverBatchSeconds() const {
+  return solver_.GetBatchSize() *
+         (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
+}
+
 void StepController::RunSolver(Time now) {
-  const double seconds =
-      solver_.GetBatchSize() *
-      (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
-  const Duration batch_time = ConvertToDuration(
-      is_sending_finished_ && !IsAwaitingSchedule() ? seconds / kBackgroundSolverShare : seconds);
+  const Duration batch_time =
+      ConvertToDuration(GetSolverBatchSeconds() /
+                        (is_sending_finished_ && !IsHolding() ? kBackgroundSolverShare : 1));
   solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
   for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
     solver_.RunBatch(*objectives_, earlier_batch_count_);
@@ -338,7 +319,8 @@ void StepController::RunSolver(Time now) {
 
 std::optional<double> StepController::EstimateTargetBytes(bool is_overlapped) const {
   const float routed_count = reported_count_ + static_cast<float>(solver_.GetRoutedCount());
-  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 8)
+  if (!objectives_ ||
+      routed_count < std::min<float>(token_count_, GetSolvedTokenCount(context_)) / 8)
     return std::nullopt;
   float bytes = 0;
   for (const EdgeLoads* loads : std::array<const EdgeLoads*, 2>{&loads_, &solver_.GetLoads()}) {
@@ -357,7 +339,8 @@ void StepController::UpdateEstimates() {
       (solver_token_limit_ > 0 || reported_count_ >= token_count_ / 2)) {
     bound_ratio_ = std::lerp(levels_.bound_ratio, *phase_bytes / switch_bytes_,
                              has_new_demand_ ? 1.0 : kBoundRatioWeight);
-    is_skewed_ = bound_ratio_ <= kMaxSkewedBoundRatio;
+  } else if (phase_bytes && has_new_demand_) {
+    bound_ratio_ = kProvisionalBoundShare * *phase_bytes / switch_bytes_;
   }
   double bytes = demand_.GetPeakBytes(request_.is_two_call);
   if (phase_bytes) {
@@ -434,24 +417,18 @@ Wave StepController::MakeWave(Time now) {
 }
 
 void StepController::StoreLevels(Wave& wave) {
-  const double load_ratio =
-      std::max(EstimateLoadRatio() + (IsStretched() ? kStretchLoadRatioGain : 0),
-               std::min(levels_.load_ratio, kMaxRetainedLoadRatio) - kLoadRatioDecay);
-  const bool has_late_feedback =
-      expected_seconds_ < kMinTimelyRoundTripCount * ConvertToSeconds(max_round_trip_time_);
-  const double max_load_ratio = has_late_feedback && mean_load_ratio_ > kMaxUncorrectedMeanRatio
-                                    ? kMaxUncorrectedLoadRatio
-                                    : kMaxUnheldLoadRatio;
   wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
-  wave.holds_next_step = is_skewed_ && is_paced_ &&
-                         ((has_late_feedback && has_new_demand_) || load_ratio > max_load_ratio);
+  // If the layer's prices did not suffice for this step, the next one probably needs the solver
+  // too.
+  if (!request_.is_optional)
+    wave.start_seconds =
+        static_cast<float>(GetFeedbackSeconds(solver_token_limit_ > 0 && !levels_.phase.empty()));
   levels_ = {objectives_->phase.GetLevels(),
              objectives_->overlap.GetLevels(),
              request_.step,
              demand_.GetShares(),
              context_.graph,
              context_.placement,
-             load_ratio,
              round_trip_time_,
              bound_ratio_};
   wave.layer_surcharges =

@@ -45,26 +45,29 @@ class StepController {
     return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
   }
   [[nodiscard]] bool IsAwaitingSources() const;
-  [[nodiscard]] bool IsAwaitingSchedule() const { return is_held_ && expected_seconds_ < 0; }
-  // True while the sources hold their tokens for the solver's prices.
-  [[nodiscard]] bool IsHolding() const { return IsAwaitingSchedule() && IsSolving(); }
+  // True if the router can keep the load promise in this step.
+  [[nodiscard]] bool IsSkewed() const;
+  // True while the sources of a short first step wait for the solver's prices.
+  [[nodiscard]] bool IsHolding() const { return is_held_ && expected_seconds_ < 0 && IsSolving(); }
   void UpdateSwitchBytes();
-  // Decides from the first complete estimate of the demand whether the step is held.
+  // Compares the first complete estimate of the demand with that of the layer's prices.
   void ClassifyDemand();
   // Returns the least possible maximum of the overlapped or the phase loads, extrapolated to the
   // whole step from the tokens that the solver and the sources have routed. Empty while those are
   // too few.
   [[nodiscard]] std::optional<double> EstimateTargetBytes(bool is_overlapped) const;
-  // True if the step lasts enough round trips for feedback to keep the load promise.
-  [[nodiscard]] bool IsStretched() const;
-  [[nodiscard]] double EstimateLoadRatio() const;
+  // Returns the number of round trips of a wave that the step's feedback needs.
+  [[nodiscard]] double ComputeRoundTripCount() const;
+  // Returns the least time over which the tokens are spread for that feedback.
+  [[nodiscard]] double GetFeedbackSeconds(bool is_solving) const;
+  [[nodiscard]] double GetSolverBatchSeconds() const;
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
   [[nodiscard]] Time GetNextWaveTime() const;
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
-  // Updates `expected_seconds_`, `bound_ratio_` and `is_skewed_`.
+  // Updates `expected_seconds_` and `bound_ratio_`.
   void UpdateEstimates();
   [[nodiscard]] LinkObjective::Progress GetProgress() const;
   [[nodiscard]] double GetPacedSeconds() const;
@@ -88,12 +91,9 @@ class StepController {
   std::uint32_t next_report_;                  // The oldest unanswered wave.
   std::map<std::uint32_t, WaveRecord> waves_;  // The latest ones.
   Duration round_trip_time_{};
-  Duration max_round_trip_time_{};  // Of the answered waves.
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
-  bool is_paced_ = false;        // By the demand of all sources, it is long enough for feedback.
-  bool is_held_ = false;         // The sources wait for the first wave with a schedule.
-  bool is_skewed_ = false;       // As in Wave.
+  bool is_held_ = false;  // The sources of a short step wait for the first wave with a schedule.
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
   double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
