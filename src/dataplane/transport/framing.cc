@@ -11,8 +11,8 @@ constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
 // A degraded link keeps the records that it can send within this time, unless they were routed for
 // a higher capacity. A short step can be over sooner.
 constexpr double kRetainedBacklogSeconds = 0.005;
-// Detours that take all of a link's tokens share them evenly, within this many bytes.
-constexpr std::size_t kMaxDetourLeadBytes = 16 << 10;
+// Detours that take all of a link's tokens share them evenly, within its queue over this divisor.
+constexpr std::size_t kDetourLeadDivisor = 8;
 
 bool IsTokenCategory(ByteCategory category) {
   return category == ByteCategory::kDispatch || category == ByteCategory::kCombine;
@@ -173,10 +173,12 @@ bool Transport::IsWaitingForDetour(Port port) const {
 }
 
 bool Transport::IsAheadOfOtherDetours(const Detour& detour) const {
+  const std::size_t max_lead_bytes =
+      links_[detour.degraded_port].queue.GetByteCount() / kDetourLeadDivisor;
   return std::ranges::any_of(detours_, [&](const Detour& other) {
     const Link& link = links_[other.path.front()];
     return other.degraded_port == detour.degraded_port && link.is_in_epoch &&
-           link.detoured_token_bytes + kMaxDetourLeadBytes <
+           link.detoured_token_bytes + max_lead_bytes <
                links_[detour.path.front()].detoured_token_bytes;
   });
 }
