@@ -92,10 +92,10 @@ const Vector& LinkObjective::ComputeWaveLevels(std::uint32_t wave, const Progres
       backlogs[link] += count * (levels_[link] - pending[link]) / gains[link];
     }
   }
-  // A rate cannot fall by more than 100%, which bounds the correction.
+  // Only the largest load counts, so an underloaded link is corrected less than an overloaded one.
   Vector levels = MapLinks(gains.size(), [&](LinkId link) {
-    return levels_[link] +
-           gains[link] * std::clamp(backlogs[link] / progress.remaining_count, -1.0F, 1.0F);
+    const float error = std::clamp(backlogs[link] / progress.remaining_count, -2.0F, 2.0F);
+    return levels_[link] + gains[link] * (error < 0 ? error / 2 : error);
   });
   NormalizeLevels(levels);
   for (float& level : levels) level = std::max(0.0F, level);

@@ -19,7 +19,7 @@ struct RoutingOptions {
 
   // Root mean square of the surcharges for the busier phase: the weight of the load ratio against
   // tree size.
-  float phase_rms = 1.3F;
+  float phase_rms = 1.6F;
   // The same for both phases together: the weight of the step time.
   float overlap_rms = 0.7F;
   // Before a layer has prices, those of a host's links grow with this power of their expected load.

@@ -177,6 +177,7 @@ void StepController::ClassifyDemand() {
       context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) < kMinGuidedSeconds;
   is_sending_finished_ |= is_short_first_step;
   is_held_ = is_short_first_step && IsSkewed();
+  if (levels_.phase.empty() && !context_.is_latest_step_skewed) bound_ratio_ = kPromisedRatio;
 }
 
 bool StepController::IsSkewed() const {
@@ -381,9 +382,11 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
     schedule.remaining_seconds = static_cast<float>(remaining_seconds);
     return 0;
   }
+  // A slower pace must not add waves, since their bytes load the links.
+  const double slowdown = paced_seconds / std::max(expected_seconds_, kMinGuidedSeconds);
+  const double min_seconds = std::max(GetMinWaveSeconds() * std::max(1.0, slowdown),
+                                      ConvertToSeconds(round_trip_time_) / (kMaxWavesInFlight - 1));
   // Only the first and the last corrections are urgent.
-  const double min_seconds =
-      std::max(GetMinWaveSeconds(), ConvertToSeconds(round_trip_time_) / (kMaxWavesInFlight - 1));
   const double spaced_seconds = context_.options.wave_spacing *
                                 std::min(remaining_seconds, paced_seconds - remaining_seconds);
   double seconds = std::max(min_seconds, IsSolving() ? 0 : spaced_seconds);
