@@ -3,23 +3,22 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "io/clock.h"
-#include "io/file_descriptor.h"
+#include "io/poll_set.h"
 
 namespace hulmesh {
 
 // Passes batches of messages from one thread to another. The receiver gets each batch whole, and
-// both hold the lock only to move a vector.
+// both hold the lock only to move a vector. Neither makes a system call unless the receiver sleeps.
 template <typename Message>
 class Mailbox {
  public:
-  // Readable if and only if Receive has messages.
-  [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return event_; }
-
   void Send(std::vector<Message> batch) {
     if (batch.empty()) return;
     {
@@ -31,30 +30,44 @@ class Mailbox {
       messages_ = std::move(batch);
       oldest_send_time_ = ReadClock();
     }
-    eventfd_write(event_.Get(), 1);
+    if (is_receiver_waiting_ && is_receiver_waiting_.exchange(false))
+      eventfd_write(event_.Get(), 1);
   }
 
-  [[nodiscard]] std::vector<Message> Receive() {
-    if (eventfd_t count = 0; eventfd_read(event_.Get(), &count) != 0) return {};
+  // Blocks until the receiver has taken all messages that were sent before `time`.
+  void WaitUntilReceived(Time time) {
+    if (oldest_send_time_.load() >= time) return;
+    std::unique_lock<std::mutex> lock(mutex_);
+    is_received_.wait(lock, [&] { return oldest_send_time_.load() >= time; });
+  }
+
+  // The other methods are for the receiver.
+  void AddTo(PollSet& poll_set) const { poll_set.Add(event_); }
+  [[nodiscard]] bool HasMessages() const { return oldest_send_time_.load() != kNever; }
+  // Makes the next Send an event of the poll set, and returns true unless HasMessages would.
+  [[nodiscard]] bool PrepareToWait() {
+    is_receiver_waiting_ = true;
+    return !HasMessages();
+  }
+
+  [[nodiscard]] std::vector<Message> Receive(const PollSet& poll_set) {
+    if (eventfd_t count = 0; poll_set.IsReadable(event_)) eventfd_read(event_.Get(), &count);
+    if (is_receiver_waiting_) is_receiver_waiting_ = false;
+    if (!HasMessages()) return {};
     const std::lock_guard lock(mutex_);
     oldest_send_time_ = kNever;
     is_received_.notify_one();
     return std::exchange(messages_, {});
   }
 
-  // Blocks until the receiver has taken all messages that were sent before `time`.
-  void WaitUntilReceived(Time time) {
-    std::unique_lock lock(mutex_);
-    is_received_.wait(lock, [&] { return oldest_send_time_ >= time; });
-  }
-
  private:
   const FileDescriptor event_{
       CheckSystemCall(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")};
-  std::mutex mutex_;  // Guards the following.
   std::condition_variable is_received_;
+  std::atomic<bool> is_receiver_waiting_ = false;
+  AdaptiveMutex mutex_;  // Guards the following, except against loads of the time.
   std::vector<Message> messages_;
-  Time oldest_send_time_ = kNever;
+  std::atomic<Time> oldest_send_time_ = kNever;
 };
 
 }  // namespace hulmesh

@@ -5,26 +5,26 @@
 
 #include <thread>
 
-#include "io/poll_set.h"
-
 namespace hulmesh {
 namespace {
 
-bool WaitForMessages(const Mailbox<int>& mailbox, Time deadline) {
-  pollfd entry{mailbox.GetEventDescriptor().Get(), POLLIN};
-  return PollDescriptors({&entry, 1}, deadline);
-}
-
-TEST(MailboxTest, IsReadableOnlyWithMessages) {
+TEST(MailboxTest, SignalsOnlyReceiverThatWaits) {
   Mailbox<int> mailbox;
-  mailbox.Send({});
-  EXPECT_FALSE(WaitForMessages(mailbox, {}));
+  PollSet poll_set;
+  mailbox.AddTo(poll_set);
   mailbox.Send({1, 2});
+  EXPECT_FALSE(poll_set.CheckEvents());
+  EXPECT_FALSE(mailbox.PrepareToWait());
   mailbox.Send({3});
-  EXPECT_TRUE(WaitForMessages(mailbox, {}));
-  EXPECT_THAT(mailbox.Receive(), testing::ElementsAre(1, 2, 3));
-  EXPECT_FALSE(WaitForMessages(mailbox, {}));
-  EXPECT_THAT(mailbox.Receive(), testing::IsEmpty());
+  EXPECT_THAT(mailbox.Receive(poll_set), testing::ElementsAre(1, 2, 3));
+
+  EXPECT_TRUE(mailbox.PrepareToWait());
+  mailbox.Send({});
+  EXPECT_FALSE(poll_set.CheckEvents() || mailbox.HasMessages());
+  mailbox.Send({4});
+  EXPECT_TRUE(poll_set.CheckEvents() && mailbox.HasMessages());
+  EXPECT_THAT(mailbox.Receive(poll_set), testing::ElementsAre(4));
+  EXPECT_FALSE(poll_set.CheckEvents() || mailbox.HasMessages());
 }
 
 TEST(MailboxTest, DeliversWholeBatchesInOrderToAnotherThread) {
@@ -36,9 +36,11 @@ TEST(MailboxTest, DeliversWholeBatchesInOrderToAnotherThread) {
       if (value % 1000 == 0) mailbox.WaitUntilReceived(ReadClock());
     }
   });
+  PollSet poll_set;
+  mailbox.AddTo(poll_set);
   for (int expected = 0; expected < kMessageCount;) {
-    EXPECT_TRUE(WaitForMessages(mailbox, kNever));
-    for (const int value : mailbox.Receive()) EXPECT_EQ(value, expected++);
+    poll_set.WaitUntil(mailbox.PrepareToWait() ? kNever : Time{});
+    for (const int value : mailbox.Receive(poll_set)) EXPECT_EQ(value, expected++);
     EXPECT_EQ(expected % 2, 0);
   }
 }

@@ -274,8 +274,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     PreparePollSet();
     const Time deadline =
         std::min({node_deadline, links_.GetNextDeadline(), trimmer_.GetNextDeadline()});
-    if (!PollUntil(deadline))
-      links_.WaitUntil(poll_set_, clients_.PrepareToWait() ? deadline : Time{});
+    if (PollUntil(deadline)) return;
+    const bool may_sleep =
+        clients_.PrepareToWait() && std::ranges::all_of(data_threads_, &DataThread::PrepareToWait);
+    links_.WaitUntil(poll_set_, may_sleep ? deadline : Time{});
   }
 
   // Returns false if the loop should sleep instead.
@@ -296,7 +298,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         if (!links_.ReleaseFrames()) return true;
         release_time = links_.GetNextReleaseTime();
       }
-      return poll_set_.CheckEvents() || clients_.HasInput();
+      return poll_set_.CheckEvents() || clients_.HasInput() ||
+             std::ranges::any_of(data_threads_, &DataThread::HasOutput);
     });
     links_.RecordPolling(ReadClock() - start);
     if (!is_round_due) clients_.SetPollingHint({});

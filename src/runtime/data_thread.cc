@@ -32,10 +32,8 @@ DataThread::~DataThread() {
 
 void DataThread::DeliverOutput(const PollSet& poll_set) {
   if (has_failed_) std::rethrow_exception(failure_);
-  if (!poll_set.IsReadable(output_.GetEventDescriptor())) return;
-  const Time now = ReadClock();
-  for (PlaneOutput& output : output_.Receive())
-    node_.HandlePlaneOutput(shard_index_, std::move(output), now);
+  for (PlaneOutput& output : output_.Receive(poll_set))
+    node_.HandlePlaneOutput(shard_index_, std::move(output), ReadClock());
 }
 
 void DataThread::Send(Input input) {
@@ -77,8 +75,11 @@ void DataThread::Run(const std::stop_token& stop_token) {
     has_failed_ = true;
   }
   // The node's thread may wait for this one until it has seen the failure.
-  for (pollfd entry{input_.GetEventDescriptor().Get(), POLLIN}; !stop_token.stop_requested();) {
-    if (PollDescriptors({&entry, 1}, kNever)) std::ignore = input_.Receive();
+  PollSet poll_set;
+  input_.AddTo(poll_set);
+  while (!stop_token.stop_requested()) {
+    poll_set.WaitUntil(input_.PrepareToWait() ? kNever : Time{});
+    std::ignore = input_.Receive(poll_set);
   }
 }
 
@@ -112,20 +113,18 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
   };
   while (!stop_token.stop_requested()) {
     poll_set.Clear();
-    poll_set.Add(input_.GetEventDescriptor());
+    input_.AddTo(poll_set);
     links.AddTo(poll_set);
     const Time deadline =
         std::min({plane.GetNextDeadline(), links.GetNextDeadline(), trimmer.GetNextDeadline()});
     const auto is_round_due = [&](Time now) {
-      return poll_set.CheckEvents() || contention_.IsContended(now);
+      return poll_set.CheckEvents() || input_.HasMessages() || contention_.IsContended(now);
     };
     if (contention_.IsContended(ReadClock()) || !poller_.PollUntil(deadline, is_round_due)) {
       poller_.RestoreTimeSlice();
-      std::ignore = poll_set.WaitExactlyUntil(deadline);
+      std::ignore = poll_set.WaitExactlyUntil(input_.PrepareToWait() ? deadline : Time{});
     }
-    if (poll_set.IsReadable(input_.GetEventDescriptor())) {
-      for (Input& input : input_.Receive()) handle_input(input);
-    }
+    for (Input& input : input_.Receive(poll_set)) handle_input(input);
     std::size_t link_bytes = links.Receive(poll_set);
     const Time now = ReadClock();
     plane.Poll(now);

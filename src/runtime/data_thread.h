@@ -24,7 +24,10 @@ class DataThread {
   DataThread& operator=(const DataThread&) = delete;
   ~DataThread();
 
-  void AddTo(PollSet& poll_set) const { poll_set.Add(output_.GetEventDescriptor()); }
+  // These three are as in Mailbox.
+  void AddTo(PollSet& poll_set) const { output_.AddTo(poll_set); }
+  [[nodiscard]] bool HasOutput() const { return output_.HasMessages(); }
+  [[nodiscard]] bool PrepareToWait() { return output_.PrepareToWait(); }
   // Passes the plane's output to the node. Rethrows the exception that has ended the plane.
   void DeliverOutput(const PollSet& poll_set);
 
