@@ -350,13 +350,15 @@ struct OutcomeExpired {
 };
 
 struct SlotAssignment {
+  // A source that has this many slots for a host in each call rarely has none in the next.
+  static constexpr std::uint32_t kMinAnnouncedCount = 8;
+
   std::uint8_t slot = 0;
   ExpertId expert = 0;
   float weight = 0;
-  // How many slots the token's source sends to this host in the call, or 0 if it does not say. It
-  // comes with the route, and is not passed on to the client.
+  // How many slots the token's source sends to this host in the call, or 0 if it does not say.
   std::uint16_t announced_slot_count = 0;
-  HULMESH_FIELDS(slot, expert, weight)
+  HULMESH_FIELDS(slot, expert, weight, announced_slot_count)
 };
 
 // One token for the experts on this machine. Needs one ExpertReply, which is ignored if it is late.
@@ -377,12 +379,10 @@ struct ExpertRequest {
                  token_index, slots, row)
 };
 
-// The worker runs the one-call requests so far. A LoadExperts has that effect too.
+// The worker may run the one-call requests so far. A LoadExperts has that effect too.
 struct ExpertBatchEnd {
   static constexpr auto kType = ClientMessageType::kExpertBatchEnd;
-  std::uint32_t remaining_slot_count = 0;  // An estimate of the requests that the step still sends.
-  bool awaits_source = false;              // Some of them are announced, or of a regular source.
-  HULMESH_FIELDS(remaining_slot_count, awaits_source)
+  HULMESH_FIELDS()
 };
 
 // The node no longer needs replies to these one-call requests, so the worker may skip them.

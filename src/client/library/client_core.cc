@@ -100,7 +100,7 @@ void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) 
   }
   if (!events.expert_requests.empty()) {
     experts_.AddRequests(connection, events.generation, std::move(events.expert_requests),
-                         events.batch_end.value());
+                         events.remaining_slots);
   }
   for (LoadExperts& request : events.load_requests) {
     loader_.AddRequest(connection, events.generation, std::move(request));

@@ -68,11 +68,11 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
 
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
                                 std::vector<ExpertRequests> request_sets,
-                                const ExpertBatchEnd& batch_end) {
+                                RemainingSlots remaining_slots) {
   std::unique_lock<std::mutex> lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
-  rank.batch_end = batch_end;
+  rank.remaining_slots = remaining_slots;
   if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
   if (rank.requests.empty()) waiting_ranks_.push_back(rank_index);
   for (ExpertRequests& requests : request_sets) {
@@ -259,7 +259,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
 
 void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
   const auto get_wait = [&] {
-    return policy_.GetWait(rank.queued_slot_count, rank.batch_end.remaining_slot_count);
+    return policy_.GetWait(rank.queued_slot_count, rank.remaining_slots.count);
   };
   // Another rank can use the call meanwhile.
   const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
@@ -270,8 +270,8 @@ void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   if (CanStartCall()) connections_.RequestTaskCall();
   for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
     const std::size_t slot_count = rank.queued_slot_count;
-    const Duration quiet_period = policy_.GetQuietPeriod(
-        slot_count, rank.batch_end.remaining_slot_count, rank.batch_end.awaits_source);
+    const Duration quiet_period = policy_.GetQuietPeriod(slot_count, rank.remaining_slots.count,
+                                                         rank.remaining_slots.awaits_source);
     const auto has_requests = [&] {
       return rank.queued_slot_count != slot_count || has_other_work();
     };

@@ -26,7 +26,7 @@ class ExpertService {
                 ConnectionPool& connections, WorkerCalls& calls);
 
   void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
-                   std::vector<ExpertRequests> request_sets, const ExpertBatchEnd& batch_end);
+                   std::vector<ExpertRequests> request_sets, RemainingSlots remaining_slots);
   // Skips the batches that consist only of cancelled requests, even between two of their experts.
   void CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
                       const RangeSet& request_ids);
@@ -52,7 +52,7 @@ class ExpertService {
     std::size_t queued_slot_count = 0;
     WorkerTurns turns;
     Lease lease;
-    ExpertBatchEnd batch_end;  // The latest one.
+    RemainingSlots remaining_slots;  // After the latest requests.
     RangeSet cancelled_ids;
     std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
     bool is_awaited = false;                 // A thread waits for more of its requests.

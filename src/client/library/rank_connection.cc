@@ -117,9 +117,7 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
     case ClientMessageType::kExpertRequest:
       return HandleExpertRequest(message.body, encoded);
     case ClientMessageType::kExpertBatchEnd:
-      events.batch_end = Decode<ExpertBatchEnd>(message.body);
-      events.batch_end->remaining_slot_count =
-          std::max(events.batch_end->remaining_slot_count, step_size_.GetRemainingSlotCount());
+      events.has_batch_end = true;
       return;
     case ClientMessageType::kRequestsCancelled: {
       const auto cancellation = Decode<RequestsCancelled>(message.body);
@@ -128,7 +126,7 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       return;
     }
     case ClientMessageType::kLoadExperts:
-      events.batch_end.emplace();
+      events.has_batch_end = true;
       Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                            "unexpected request to load experts");
       return events.load_requests.push_back(Decode<LoadExperts>(message.body));
@@ -195,8 +193,7 @@ bool RankConnection::HasLeasedExpert(const PlacementMap& experts) {
 }
 
 void RankConnection::AddWorkerRequest(const ExpertRequest& request) {
-  if (group_.data_thread_count > 1)
-    step_size_.AddRequest(request.source, request.call, request.slots.size());
+  step_size_.AddRequest(request.source, request.call, request.slots);
   if (!std::exchange(has_open_requests_, true) ||
       expert_requests_.back().GetJob() != request.call.job ||
       expert_requests_.back().GetByteCount() >= kRequestSetBytes) {
@@ -216,7 +213,8 @@ void RankConnection::FinishRequests(ConnectionEvents& events) {
     if (stream_->CanRetainInput()) break;
     rows->Evict(*group_.memory_pool);
   }
-  if (!events.batch_end) return;
+  if (!events.has_batch_end) return;
+  events.remaining_slots = step_size_.GetRemainingSlots();
   std::ranges::move(expert_requests_, std::back_inserter(events.expert_requests));
   expert_requests_.clear();
 }

@@ -23,8 +23,9 @@ struct ConnectionEvents {
   Bytes messages;                            // For the session.
   std::vector<ExpertRequests> expert_requests;
   RangeSet cancelled_request_ids;
-  int timeout_count = 0;                    // The cancellations that need a reply.
-  std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
+  int timeout_count = 0;  // The cancellations that need a reply.
+  bool has_batch_end = false;
+  RemainingSlots remaining_slots;  // After `expert_requests`.
   std::vector<LoadExperts> load_requests;
   PollingLayout polling_hint;              // As in SharedStream.
   std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
@@ -125,7 +126,7 @@ class RankConnection {
   std::vector<ExpertRequests> expert_requests_;         // Those that wait for their ExpertBatchEnd.
   bool has_open_requests_ = false;                      // The last of them are of the current read.
   std::deque<std::weak_ptr<RequestRows>> shared_rows_;  // Those that may be in the shared memory.
-  StepSizeEstimator step_size_;  // Has no requests if the node has one shard.
+  StepSizeEstimator step_size_;
 };
 
 [[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);

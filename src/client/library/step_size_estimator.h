@@ -1,48 +1,41 @@
 #pragma once
 
-#include <algorithm>
 #include <unordered_map>
 
 #include "protocol/client_messages.h"
 
 namespace hulmesh::internal {
 
-// Estimates how many slots the current step still sends to a worker's rank, from the smaller of the
-// last two steps. An ExpertBatchEnd covers only its own shard, and the others may not have begun.
-// A step has at most one call of each source. Not thread-safe. Measurements:
-// journal/client-path.md.
+// What the current step still sends to a worker's rank.
+struct RemainingSlots {
+  std::uint32_t count = 0;     // An estimate.
+  bool awaits_source = false;  // Some of them are announced, or of a regular source.
+};
+
+// Follows the requests of one rank, from all shards of its node. A step has at most one call of
+// each source. Not thread-safe. Measurements: journal/expert-batching.md.
 class StepSizeEstimator {
  public:
-  void AddRequest(MachineId source, const CallId& call, std::uint32_t slot_count) {
-    SourceHistory& history = sources_[source];
-    if (history.call.job != call.job || history.call.index < call.index) {
-      if (history.step_number == step_number_) BeginStep();
-      history = {call, step_number_};
-    }
-    slot_count_ += slot_count;
-  }
-
-  [[nodiscard]] std::uint32_t GetRemainingSlotCount() const {
-    return expected_slot_count_ - std::min(expected_slot_count_, slot_count_);
-  }
+  void AddRequest(MachineId source, const CallId& call, std::span<const SlotAssignment> slots);
+  [[nodiscard]] RemainingSlots GetRemainingSlots() const;
 
  private:
   struct SourceHistory {
-    CallId call;  // The latest one.
-    std::uint64_t step_number = 0;
+    CallId call;                   // The latest one.
+    std::uint32_t slot_count = 0;  // In this step.
+    std::uint32_t previous_slot_count = 0;
+    // Its announced slots that are missing or, until its first request, those of the last step.
+    std::uint32_t awaited_slot_count = 0;
   };
 
-  void BeginStep() {
-    ++step_number_;
-    expected_slot_count_ = std::min(previous_slot_count_, slot_count_);
-    previous_slot_count_ = std::exchange(slot_count_, 0);
-  }
+  void BeginStep();
 
   std::unordered_map<MachineId, SourceHistory> sources_;
-  std::uint64_t step_number_ = 1;
-  std::uint32_t slot_count_ = 0;
+  std::uint32_t awaited_slot_count_ = 0;  // Of all sources.
   std::uint32_t previous_slot_count_ = 0;
-  std::uint32_t expected_slot_count_ = 0;
+  // Until this step is as large as the smaller of the last two.
+  std::uint32_t remaining_slot_count_ = 0;
+  bool has_unannounced_slots_ = false;  // In this step.
 };
 
 }  // namespace hulmesh::internal

@@ -36,6 +36,7 @@ class SourceBatch {
   // the others have arrived, if those have at least `min_overlapped_bytes`.
   [[nodiscard]] bool HasFirstRows(std::size_t min_overlapped_bytes) const;
 
+  [[nodiscard]] std::span<const ExpertId> GetAllExpertIds() const { return submit_.expert_ids; }
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::size_t token_index) const {
     return std::span(submit_.expert_ids).subspan(token_index * top_k_, top_k_);
   }

@@ -116,8 +116,7 @@ void ExpertHost::SendRequest(const ExpertWork& work) {
   SendToWorker(EncodeRequestHead(first_request_id_ + requests_.size(), work), work.row);
   OpenRequest(work);
   monitor_.HandleRequest(requests_.size(), context_.now);
-  batcher_.AddRequest(work.source, work.relay->GetTag().GetCall(), work.slots, work.row.size(),
-                      context_.now);
+  has_new_requests_ = true;
 }
 
 Delivery ExpertHost::SelectConfirmedSlots(ClientId client, const ExpertWork& work) {
@@ -277,9 +276,8 @@ void ExpertHost::StopCancelledWork() {
 }
 
 Time ExpertHost::GetNextDeadline() const {
-  if (!cancelled_ids_.IsEmpty()) return context_.now;
-  return delayed_terms_.empty() ? std::min(batcher_.GetDeadline(), monitor_.GetNextDeadline())
-                                : delayed_terms_.front().ready_time;
+  if (has_new_requests_ || !cancelled_ids_.IsEmpty()) return context_.now;
+  return delayed_terms_.empty() ? monitor_.GetNextDeadline() : delayed_terms_.front().ready_time;
 }
 
 void ExpertHost::Poll() {
@@ -291,17 +289,13 @@ void ExpertHost::Poll() {
     ++awaited_reply_count_;
     SendToWorker(EncodeClientMessage(RequestsCancelled{.needs_reply = true}));
   }
-  if (context_.now >= batcher_.GetDeadline()) {
-    SendToWorker(EncodeClientMessage(batcher_.EndBatch()));
-    batch_end_id_ = first_request_id_ + requests_.size();
-  }
+  if (std::exchange(has_new_requests_, false)) SendToWorker(EncodeClientMessage(ExpertBatchEnd{}));
   RecordWaitTime();
 }
 
 void ExpertHost::RecordWaitTime() {
   context_.computed_rows.wait_time += context_.now - std::min(wait_start_time_, context_.now);
-  const bool is_waiting = first_request_id_ < batch_end_id_ || !delayed_terms_.empty();
-  wait_start_time_ = is_waiting ? context_.now : kNever;
+  wait_start_time_ = requests_.empty() ? kNever : context_.now;
 }
 
 void ExpertHost::FailOpenRequests() {

@@ -4,7 +4,6 @@
 #include <map>
 #include <tuple>
 
-#include "dataplane/expert/expert_batcher.h"
 #include "dataplane/expert/retained_request.h"
 #include "dataplane/expert/worker_monitor.h"
 #include "dataplane/relay/shard_context.h"
@@ -120,9 +119,8 @@ class ExpertHost {
   std::deque<Request> requests_;
   std::uint64_t first_request_id_;
   RetainedEntries retained_entries_;
-  RangeSet cancelled_ids_;  // Since the previous Poll.
-  ExpertBatcher batcher_;
-  std::uint64_t batch_end_id_ = 0;  // The requests below it are in batches.
+  RangeSet cancelled_ids_;          // Since the previous Poll.
+  bool has_new_requests_ = false;   // The same.
   Time wait_start_time_ = kNever;
   std::deque<DelayedTerms> delayed_terms_;
 };

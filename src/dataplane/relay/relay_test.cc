@@ -124,5 +124,24 @@ TEST_F(RelayTest, FindsHostOfEachSlot) {
   EXPECT_THAT(hosts, ElementsAre(0, 1, 2));
 }
 
+TEST(AnnouncedSlotsTest, RouteCarriesTheCountsOfHostsWithManySlotsAndNoReplica) {
+  // Machine 0 has experts 0 and 1, machines 1 and 2 share expert 2, and machine 3 has expert 4.
+  const Placement placement({{0, 1, 2, 3, 2, -1, 4, -1}}, /*machine_count=*/4, /*expert_count=*/5,
+                            /*layer_count=*/1);
+  std::vector<ExpertId> expert_ids = {4, kNoExpert};
+  for (int token = 0; token < 10; ++token) expert_ids.insert(expert_ids.end(), {0, 1, 2, 3});
+  const std::vector<std::uint16_t> counts = CountAnnouncedSlots(placement, 4, 0, expert_ids);
+  EXPECT_THAT(counts, testing::ElementsAre(20, 20, 0, 0, 0));
+
+  const std::array nodes = {RouteNode{.child_ports = 1, .slots = 1}, RouteNode{.slots = 2}};
+  Bytes route;
+  EncodeRoute(nodes, std::array<ExpertId, 2>{1, 3}, std::array{1.0F, 1.0F}, route, counts);
+  RouteReader reader(route);
+  std::vector<SlotAssignment> slots;
+  while (!reader.IsAtEnd()) reader.ReadNode(slots);
+  EXPECT_THAT(
+      slots, testing::ElementsAre(testing::FieldsAre(0, 1, 1, 20), testing::FieldsAre(1, 3, 1, 0)));
+}
+
 }  // namespace
 }  // namespace hulmesh

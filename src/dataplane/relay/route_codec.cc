@@ -10,8 +10,34 @@ constexpr unsigned kHasCount = 0x40;
 constexpr unsigned kHasSlots = 0x80;
 constexpr unsigned kSlotIndexBits = 0x1F;
 constexpr unsigned kHasMoreSlots = 0x80;
+constexpr int kMaxAnnouncingMachineCount = 64;
 
 }  // namespace
+
+std::vector<std::uint16_t> CountAnnouncedSlots(const Placement& placement, int machine_count,
+                                               int layer, std::span<const ExpertId> expert_ids) {
+  if (machine_count > kMaxAnnouncingMachineCount ||
+      expert_ids.size() < SlotAssignment::kMinAnnouncedCount * machine_count)
+    return {};
+  std::array<std::uint32_t, kMaxAnnouncingMachineCount> host_counts{};
+  MachineSet replica_hosts;
+  for (const ExpertId expert : expert_ids) {
+    if (expert == kNoExpert) continue;
+    const std::span<const MachineId> hosts = placement.GetHosts(layer, expert);
+    for (const MachineId host : hosts) {
+      ++host_counts[host];
+      if (hosts.size() > 1) replica_hosts.Insert(host);
+    }
+  }
+  std::vector<std::uint16_t> counts(placement.GetExpertCount());
+  for (int expert = 0; expert < placement.GetExpertCount(); ++expert) {
+    const std::span<const MachineId> hosts = placement.GetHosts(layer, expert);
+    if (hosts.empty() || replica_hosts.Contains(hosts[0])) continue;
+    const std::uint32_t count = host_counts[hosts[0]];
+    if (count >= SlotAssignment::kMinAnnouncedCount && count <= UINT16_MAX) counts[expert] = count;
+  }
+  return counts;
+}
 
 void EncodeRoute(std::span<const RouteNode> nodes, std::span<const ExpertId> expert_ids,
                  std::span<const float> weights, Bytes& route,

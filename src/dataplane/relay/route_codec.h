@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "protocol/client_messages.h"
 #include "routing/route.h"
+#include "topology/placement.h"
 #include "topology/topology.h"
 
 // A route on the wire is its nodes in preorder. A node is one byte, with the child ports in bits
@@ -13,6 +14,13 @@
 // and its slots. A slot is a byte with the slot index and kHasMoreSlots, the expert and the weight.
 // Each subtree is thus a contiguous range, and a relay sends each child only its own.
 namespace hulmesh {
+
+// Returns for each expert how many of `expert_ids` go to its host, or 0 if they are too few to
+// announce or depend on a choice among replicas. Returns nothing in a large cluster, where a source
+// is a small part of any batch.
+[[nodiscard]] std::vector<std::uint16_t> CountAnnouncedSlots(const Placement& placement,
+                                                             int machine_count, int layer,
+                                                             std::span<const ExpertId> expert_ids);
 
 // Overwrites `route`. `expert_ids` and `weights` are the token's top_k entries.
 // `announced_counts` is empty, or has for each expert the count of its host.

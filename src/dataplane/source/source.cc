@@ -1,6 +1,6 @@
 #include "dataplane/source/source.h"
 
-#include "dataplane/expert/expert_batcher.h"
+#include "dataplane/relay/route_codec.h"
 #include "protocol/message_head.h"
 
 namespace hulmesh {
@@ -65,8 +65,9 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
     std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
   }
   if (context_.config.expert_mode == ExpertMode::kClient && tag_.is_two_call == 0) {
-    round.announced_counts = CountAnnouncedSlots(
-        *placement.current, context_.config.GetMachineCount(), tag_.layer, round.expert_ids);
+    round.announced_counts =
+        CountAnnouncedSlots(*placement.current, context_.config.GetMachineCount(), tag_.layer,
+                            batch_->GetAllExpertIds());
   }
   round.backup_holders = std::move(command.backup_holders);
   BatchRequest request{.layer = tag_.layer,
