@@ -94,3 +94,22 @@ A waiting thread also wakes when rows arrive; it used to sleep through the whole
 The batch count fell, but the times are within the noise of the host.
 
 **Not kept:** waiting for the whole budget while a usual source is missing. SwiGLU at 32 tokens ran at 1.13 and 0.85 times gloo's speed with it, and at 1.01 and 1.14 without.
+
+## The node no longer waits
+
+The node's wait knew nothing of the experts' cost, and each shard knew only its own rows. With cheap experts it kept the worker idle until the dispatch had ended.
+After an idle period it could last its full 10 ms. Costly experts were still called 1.3 times a layer with four shards.
+
+Now a shard ends its batch with each round. Sources announce the slots of their whole batch, the requests pass those counts on, and only the client waits, by its measured cost.
+That removes `ExpertBatcher` and its delay; the client's estimate has taken over its history of the sources.
+
+Real processes, `tools/compare_gloo.py --methods pipelined`, 8 ranks on 8 cores of a busy host. Layer in ms, and in parentheses the batches of a layer:
+
+| Experts | The node waits | It does not |
+|---|---|---|
+| Identity, hidden size 2048, 32 tokens, two runs | 5.3, 4.3 (21) | 3.4, 3.9 (138) |
+| The same with 512 tokens | 43, 43 (600-810) | 34, 36 (730-860) |
+| SwiGLU of 2048 x 512, 32 tokens; the ranks' CPU time | 67 (14); 341 | 60 (12); 263 |
+| SwiGLU of 7168 x 128, 32 tokens, four data threads; the ranks' CPU time | 87 (16); 342 | 62 (11); 235 |
+
+The wrong guess had been that a call from Python costs more than waiting does. Seven times as many calls took less CPU time, probably because their rows stay in the cache.

@@ -119,8 +119,8 @@ class ExpertHost {
   std::deque<Request> requests_;
   std::uint64_t first_request_id_;
   RetainedEntries retained_entries_;
-  RangeSet cancelled_ids_;          // Since the previous Poll.
-  bool has_new_requests_ = false;   // The same.
+  RangeSet cancelled_ids_;         // Since the previous Poll.
+  bool has_new_requests_ = false;  // The same.
   Time wait_start_time_ = kNever;
   std::deque<DelayedTerms> delayed_terms_;
 };
