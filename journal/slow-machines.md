@@ -38,3 +38,8 @@ steps, before the present router and the last change above:
 | Stalls count as busy time | 4.17, 4.67, 4.09 | 1.09-1.41 |
 
 The machine was named in all three runs, and no other. On 64 real hosts of one core, two of the three that also ran etcd were named under load, with stalls of 55-93%.
+
+## An estimate that is too low
+
+On 256 real hosts of one core with two nodes each, a machine that was denied its CPU for 51% of the time got 5% of the link rate for 18 s. The estimate was its throughput, which is a capacity only if it has a backlog.
+It is now at least 70% of the share of the time in which the machine did not stall, or 34% there. Only a unit test has run that rule.

@@ -82,8 +82,10 @@ void StallMonitor::UpdateFraction(double share, bool is_outlier, double seconds,
   const double rate = static_cast<double>(std::exchange(sent_bytes_, 0)) / seconds;
   stalled_window_count_ = has_traffic && share >= kSlowShare ? stalled_window_count_ + 1 : 0;
   if (is_outlier && stalled_window_count_ >= kSlowWindowCount) {
+    // The machine may have had less to send than its share of a CPU allows.
     const double sample =
-        std::max(kMinFraction, kTargetUtilization * rate / (link_count_ * nominal_rate_));
+        std::max(kMinFraction,
+                 kTargetUtilization * std::max(rate / (link_count_ * nominal_rate_), 1 - share));
     if (fraction_ == 1) {
       spdlog::warn("this machine was denied a CPU for {:.0f}% of the time; routes avoid it",
                    100 * share);

@@ -49,6 +49,11 @@ TEST_F(StallMonitorTest, IgnoresStallsWhileOnlyHeartbeatsAreSent) {
   EXPECT_EQ(RunWindows(100, 0.8), 1);
 }
 
+TEST_F(StallMonitorTest, MachineWithLittleTrafficKeepsTheRateOfItsCpuShare) {
+  load_ = 0.01;
+  EXPECT_NEAR(RunWindows(10, 0.6), 0.7 * 0.4, 0.01);
+}
+
 TEST_F(StallMonitorTest, IgnoresOneLongPause) {
   EXPECT_EQ(RunWindows(1, 0.89, 1, 20s), 1);
   EXPECT_EQ(RunWindows(1, 0), 1);
