@@ -47,3 +47,10 @@ At the workers, with two prefills for each of the two kinds of expert function:
 
 The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200, and is
 not explained; the worker had seen only batches of a few rows by then, so its cost estimate may have been poor. The prefill now shares its time with about 200 decode steps.
+
+## Fetches
+
+A fetch shared the class of repairs, which gets 1/16 of a full link, although a caller waits for it. All fetches together now take turns like one job. Repairs keep their share, since they follow a fault, when steps are slow already.
+Giving the whole class a job's share would have deleted the 1/16, and was rejected unbuilt for that reason.
+
+Simulator, a line of four at 5 Mbit/s that a pipelined job fills: a result of 0.3 MB took 2.7 to 4.0 s, and now takes 0.64 to 0.73 s. An idle link needs 0.47 s. The job waits for the same bytes as before, but within fewer steps.

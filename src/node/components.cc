@@ -262,9 +262,9 @@ void ShardAdapter::StoreResult(const SourceId& source, const TokenResult& result
 
 void StorageAdapter::SendStorageMessage(MachineId destination, StoragePriority priority,
                                         ByteView message) {
-  const Channel channel =
-      priority == StoragePriority::kBulk ? Channel::kBulk : Channel::kStorageControl;
-  node_.transport.SendUnicast(channel, destination, message);
+  constexpr std::array kChannels{Channel::kStorageControl, Channel::kFetch, Channel::kBulk};
+  node_.transport.SendUnicast(kChannels.at(static_cast<std::size_t>(priority)), destination,
+                              message);
 }
 
 void StorageAdapter::SendBackup(JobId job, MachineId destination, std::span<const Port> path,

@@ -30,6 +30,7 @@ enum class Channel : std::uint8_t {
   kControl,
   kStorageControl,
   kBackup,  // Starts with a BackupHeader. May take a detour and so change order.
+  kFetch,   // All fetches together take turns like one job.
   kBulk,
   kDetour,
 };

@@ -45,7 +45,7 @@ struct RecordAttributes {
   bool wakes_receiver = false;  // Ends its batching delay.
   // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
   std::uint16_t priority = 0;
-  StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup.
+  StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup or a fetch.
   JobId backup_job = 0;
 };
 
@@ -65,7 +65,7 @@ using RecordParts = std::initializer_list<ByteView>;
 
 // The records that wait for one link, ordered by class. Jobs take turns as JobTurns says. A job's
 // backups go first, and its other records are ordered by call, priority and arrival. While bulk
-// records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
+// records wait, they get a fixed small share of the link, so that repair cannot starve.
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:

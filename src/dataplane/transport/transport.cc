@@ -2,6 +2,7 @@
 // of tunnels in tunnel.cc.
 #include "dataplane/transport/transport.h"
 
+#include <limits>
 #include <utility>
 
 namespace hulmesh {
@@ -23,6 +24,9 @@ void ClassifyRouted(Channel channel, ByteView content, RecordAttributes& record)
   if (channel == Channel::kBackup) {
     record.traffic_class = TrafficClass::kStep;
     record.backup_job = ReadHeader<BackupHeader>(content).job;
+  } else if (channel == Channel::kFetch) {
+    record.traffic_class = TrafficClass::kStep;
+    record.backup_job = std::numeric_limits<JobId>::max();
   } else if (channel == Channel::kBulk) {
     record.traffic_class = TrafficClass::kBulk;
   }

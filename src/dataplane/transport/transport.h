@@ -115,11 +115,11 @@ class Transport {
   };
   struct Link {
     [[nodiscard]] Sequence& GetSequence(TrafficClass traffic_class) {
-      return sequences[traffic_class == TrafficClass::kBulk ? 1 : 0];
+      return sequences[static_cast<std::size_t>(traffic_class)];
     }
 
     LinkQueue queue;
-    std::array<Sequence, 2> sequences;
+    std::array<Sequence, 3> sequences;
     std::vector<Port> tunnel_path;  // To the neighbor; empty until the link is slow in this epoch.
     LinkByteCounts counts;
     float capacity = 1;                    // In the last view.

@@ -97,7 +97,7 @@ TEST(BackupPathTest, DefaultPathAvoidsLinkThatSlowsDownWithinTheEpoch) {
 
 INSTANTIATE_TEST_SUITE_P(AllOrderedMessages, TunnelTest,
                          testing::Values(std::nullopt, Channel::kControl, Channel::kStorageControl,
-                                         Channel::kBulk));
+                                         Channel::kFetch, Channel::kBulk));
 
 }  // namespace
 }  // namespace hulmesh

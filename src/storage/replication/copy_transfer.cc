@@ -66,9 +66,11 @@ void CopyTransfer::DiscardCorruptCopy(ResultId id) {
 }
 
 void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequest& request) {
-  const auto report_missing_copy = [this, id = request.id](const ReplyAddress& requester) {
+  const auto priority = request.is_fetch ? StoragePriority::kFetch : StoragePriority::kBulk;
+  const auto report_missing_copy = [this, priority,
+                                    id = request.id](const ReplyAddress& requester) {
     DiscardCorruptCopy(id);
-    peers_.SendReply(requester, ReadRequest::Reply{}, StoragePriority::kBulk);
+    peers_.SendReply(requester, ReadRequest::Reply{}, priority);
   };
   const std::optional<CopyNumber> number = catalog_.FindCopy(request.id);
   if (!number) return report_missing_copy(address);
@@ -88,7 +90,7 @@ void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequ
                      reads_.pop_front();
                      if (!requester) return;
                      if (!rows) return report_missing_copy(*requester);
-                     SendWindow(*requester, chunk, *rows);
+                     SendWindow(*requester, priority, chunk, *rows);
                    });
 }
 
@@ -134,7 +136,7 @@ Time CopyTransfer::GetNextDeadline() const {
   return deadline;
 }
 
-void CopyTransfer::SendWindow(const ReplyAddress& address, RowChunk chunk,
+void CopyTransfer::SendWindow(const ReplyAddress& address, StoragePriority priority, RowChunk chunk,
                               std::span<const StoredRow> rows) {
   Bytes bytes;
   std::uint32_t row_index = chunk.row_index;
@@ -143,12 +145,12 @@ void CopyTransfer::SendWindow(const ReplyAddress& address, RowChunk chunk,
     ++row_index;
     if (bytes.size() < kChunkBytes && &row != &rows.back()) continue;
     chunk.rows = bytes;
-    peers_.SendNotice(address.machine, chunk, StoragePriority::kBulk);
+    peers_.SendNotice(address.machine, chunk, priority);
     chunk.row_index = row_index;
     bytes.clear();
   }
   peers_.SendReply(address, ReadRequest::Reply{.seal = chunk.seal, .end_row_index = row_index},
-                   StoragePriority::kBulk);
+                   priority);
 }
 
 void CopyTransfer::SendSlowReply(const ReplyAddress& address) {
@@ -179,7 +181,7 @@ void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   peers_.SendRequest(
       request.holder,
       ReadRequest{download_id, request.id, download.row_count, request.timeout_count,
-                  download.window_exponent},
+                  download.window_exponent, request.connection.has_value()},
       std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
 }
 

@@ -91,7 +91,8 @@ class CopyTransfer {
     Time start_time = kNever;  // Until the next Poll.
   };
 
-  void SendWindow(const ReplyAddress& address, RowChunk chunk, std::span<const StoredRow> rows);
+  void SendWindow(const ReplyAddress& address, StoragePriority priority, RowChunk chunk,
+                  std::span<const StoredRow> rows);
   void SendSlowReply(const ReplyAddress& address);
   // Reads complete in order, so all of them wait for the oldest.
   [[nodiscard]] Time GetReadDeadline(Duration timeout) const;

@@ -11,7 +11,8 @@ namespace hulmesh {
 
 enum class StoragePriority : std::uint8_t {
   kControl,  // Small messages; ahead of all data.
-  kBulk,     // Repair and fetch; gets idle capacity, and a small share of a saturated link.
+  kFetch,    // Takes turns with the jobs.
+  kBulk,     // Repair; gets idle capacity, and a small share of a saturated link.
 };
 
 // The etcd requests of a ResultStore have ids from this one on.

@@ -266,7 +266,8 @@ struct ReadRequest {
   std::uint8_t timeout_count =
       0;  // Of the earlier attempts. Each doubles the timeout for the disk.
   std::uint8_t window_exponent = 0;  // Each doubles the window's size.
-  HULMESH_FIELDS(download_id, id, row_index, timeout_count, window_exponent)
+  bool is_fetch = false;
+  HULMESH_FIELDS(download_id, id, row_index, timeout_count, window_exponent, is_fetch)
 };
 
 struct RowChunk {

@@ -53,7 +53,7 @@ class TestStoreCluster {
     void SendStorageMessage(MachineId destination, StoragePriority priority,
                             ByteView message) override {
       cluster_.messages_.push_back({id_, destination, {message.begin(), message.end()}});
-      if (priority == StoragePriority::kBulk) cluster_.bulk_bytes += message.size();
+      if (priority != StoragePriority::kControl) cluster_.bulk_bytes += message.size();
     }
     void SendBackup(JobId job, MachineId destination, std::span<const Port> /*path*/,
                     ByteView message) override {

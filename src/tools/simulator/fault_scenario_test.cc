@@ -669,6 +669,33 @@ TEST_P(FaultScenarioTest, RetainsUnclaimedResultForTheWholePeriodAfterALateCommi
   EXPECT_EQ(FetchResult(step), FetchStatus::kExpired);
 }
 
+// A pipelined job fills all links of a line. The largest result needs 0.85 s on an idle link.
+TEST_P(FaultScenarioTest, FetchTakesTurnsWithAJobThatFillsItsLinks) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.config.topology = MakeTopology("mesh:4x1x1");
+  setup.config.placement = {{0, kNoExpert, kNoExpert, 1}};
+  setup.config.hidden_size = 1024;
+  setup.config.link_bytes_per_second = 5e6 / 8;
+  setup.max_token_count = 256;
+  setup.call_timeout = 60s;
+  AddJob(setup, {{0, 3}},
+         {.wait = CallerWait::kNothing, .max_open_call_count = 2, .pass_length = 2});
+  StartRun(std::move(setup));
+  scheduler_.RunFor(5s);
+  Duration longest_time{};
+  for (int count = 0; count < 16; ++count) {
+    std::optional<FetchStatus> status;
+    const Time start_time = scheduler_.GetTime();
+    run_->requester.Fetch(GetSteps().size() - 2, count % 2 * 3,
+                          [&](const FetchRecord& fetch) { status = fetch.reply.status; });
+    ASSERT_TRUE(scheduler_.RunUntil([&] { return status.has_value(); }, 60s));
+    EXPECT_EQ(status, FetchStatus::kOk);
+    longest_time = std::max(longest_time, scheduler_.GetTime() - start_time);
+  }
+  EXPECT_GT(longest_time, 100ms);  // The other fetches were local.
+  EXPECT_LT(longest_time, 2s);
+}
+
 // The machine reads the worker's heartbeat and a token in one round of its event loop.
 TEST_P(FaultScenarioTest, UsesWorkerThatHasResumedDuringItsMachinesPause) {
   RandomSetup setup = MakeSetup(ExpertMode::kClient);
