@@ -207,6 +207,12 @@ def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, 
         if row_size != hidden_size:
             raise InvalidArgument(f"x has {row_size} {dtype} values a row; expected {hidden_size}")
         byte_count, scale_count = values.shape[1], scales.shape[1]
+    elif not is_byte_type and np.shape(values)[1:] == (hidden_size / 2,):
+        raise InvalidArgument(
+            f"x values have {hidden_size // 2} bytes a row, as FP4 has, but x scales are "
+            f"{scale_name}; expected one-byte codes: float8_e8m0fnu for mxfp4, float8_e4m3fn for "
+            "nvfp4, or their bits as uint8"
+        )
     value_type, scale_type = _PAIR_TYPE_NAMES[dtype]
     rows = _check_matrix(_view_bytes(values, "x values", value_type), "x values", None, byte_count)
     if dtype == "fp8":

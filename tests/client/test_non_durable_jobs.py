@@ -2,6 +2,7 @@
 
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -112,6 +113,29 @@ def test_dead_machine_loses_its_rank_and_refuses_its_experts_until_it_returns():
         exchange_and_check(lost_client)
 
 
+def test_client_that_serves_another_job_learns_of_its_paused_machine():
+    is_finished = threading.Event()
+
+    def run_other_job(client):
+        while not is_finished.is_set():
+            client.exchange(make_batches(client, 8), allow_refused=True)
+
+    with (
+        start_small_cluster(expert_mode="client", allow_faults=True) as cluster,
+        cluster.connect(expert_fn=run_scaling_expert, durable=False) as client,
+        cluster.connect([1], durable=False) as other_client,
+        ThreadPoolExecutor() as executor,
+    ):
+        exchange_and_check(client, expert_fn=run_scaling_expert)
+        other_job = executor.submit(run_other_job, other_client)
+        try:
+            cluster.inject_fault("pause", machine=5)
+            assert client.exchange({}, timeout=30).lost_ranks == [5]
+        finally:
+            is_finished.set()
+        other_job.result()
+
+
 def test_timeout_and_cancellation_fail_the_calls_in_flight():
     may_run = threading.Event()
 
@@ -133,6 +157,7 @@ def test_timeout_and_cancellation_fail_the_calls_in_flight():
                 with pytest.raises(hulmesh.StepFailed) as error:
                     step.result()
                 assert error.value.reason == reason
+        error.match(r"call \d+ was cancelled, which also fails the later calls in flight$")
         may_run.set()
         exchange_and_check(client, expert_fn=run_scaling_expert)
 

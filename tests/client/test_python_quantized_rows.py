@@ -65,6 +65,7 @@ def test_dispatch_returns_the_bytes_of_the_sources(cluster, dtype):
     [
         (lambda values, scales: (values, scales[:, :5]), "expected a scale for each 32 bytes"),
         (lambda values, scales: (values[:, :32], scales[:, :2]), "64 mxfp4 values a row"),
+        (lambda values, scales: (values, scales.astype("float32")), "FP4.*scales are float32"),
         (lambda values, scales: (values, scales.view(np.int8)), "x scales has dtype int8"),
         (lambda values, scales: (values, scales.repeat(2, axis=1)), "rank 1 has nvfp4 rows"),
     ],

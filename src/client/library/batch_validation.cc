@@ -39,7 +39,8 @@ void ValidateBatch(const ClusterSettings& settings, Dtype dtype, const TokenBatc
           "dtype {} needs a multiple of {} values, but hidden_size={}", layout.name,
           layout.block_size, settings.hidden_size);
   Require(batch.scales.empty() || dtype == Dtype::kFp8,
-          "rank {}: scales are given, but the dtype of the call is {}", batch.rank, layout.name);
+          "rank {}: float32 scales need dtype fp8, but the call has {}, which takes {}", batch.rank,
+          layout.name, layout.scale_bytes == 1 ? "scale_codes" : "none");
   Require(batch.scale_codes.empty() || layout.scale_bytes == 1,
           "rank {}: scale_codes are given, but the dtype of the call is {}", batch.rank,
           layout.name);

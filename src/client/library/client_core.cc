@@ -162,11 +162,9 @@ void ClientCore::RecordWaitTimeout(const StepPointer& step) {
 StepPointer ClientCore::CreateStep(const StepOptions& options, Timeout timeout) const {
   auto step = std::make_shared<ClientStep>();
   const bool has_valid_layer = options.layer >= 0 && options.layer < group_.settings.layer_count;
-  step->description = {
-      .layer = static_cast<std::uint16_t>(has_valid_layer ? options.layer : 0),
-      .dtype = ConvertDtype(options.dtype.value_or(group_.settings.GetDefaultDtype())),
-      .label = options.label,
-      .timeout = ConvertTimeout(timeout)};
+  step->description = {.layer = static_cast<std::uint16_t>(has_valid_layer ? options.layer : 0),
+                       .label = options.label,
+                       .timeout = ConvertTimeout(timeout)};
   return step;
 }
 
@@ -181,6 +179,7 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
   try {
     step = CreateStep(options, options.timeout.value_or(default_timeout_));
     step->description.is_two_call = is_two_call;
+    step->description.dtype = ConvertDtype(options.dtype.value_or(settings.GetDefaultDtype()));
     Require(options.layer == step->description.layer, "layer={} is outside [0, layer_count={})",
             options.layer, settings.layer_count);
     Require(!is_two_call || settings.has_client_experts,

@@ -237,6 +237,12 @@ TEST_F(ClientTest, RejectsOutputThatOverlapsTheInput) {
               ThrowsMessage<InvalidArgument>(HasSubstr("overlaps")));
 }
 
+TEST_F(ClientTest, RejectsDtypeThatIsNoEnumerator) {
+  Connect();
+  EXPECT_THAT([&] { client_->Exchange(MakeBatches(), {.dtype = Dtype{9}}); },
+              ThrowsMessage<InvalidArgument>(HasSubstr("dtype=9 is no enumerator")));
+}
+
 TEST_F(ClientTest, FetchesMissingRowsThroughAnotherNode) {
   Connect();
   PendingStep step = client_->Submit(MakeBatches());

@@ -23,7 +23,11 @@ struct GroupDescription {
 // Both types have the same enumerators.
 static_assert(static_cast<int>(Dtype::kNvfp4) == static_cast<int>(DispatchDtype::kLast));
 [[nodiscard]] inline Dtype ConvertDtype(DispatchDtype dtype) { return static_cast<Dtype>(dtype); }
+// Throws InvalidArgument.
 [[nodiscard]] inline DispatchDtype ConvertDtype(Dtype dtype) {
+  Require(dtype <= Dtype::kNvfp4,
+          "dtype={} is no enumerator of Dtype; expected kBf16, kFp8, kMxfp8, kMxfp4 or kNvfp4",
+          static_cast<int>(dtype));
   return static_cast<DispatchDtype>(dtype);
 }
 

@@ -242,8 +242,12 @@ void CallQueue::CancelCall(const CallPointer& call, const std::string& cause, bo
                            OutcomeUnknown(message, {id.job, id.index, options_.client.id})));
   } else {
     // Only this client could have completed the call, so its outcome is known.
-    call->own_failure_ = {call->is_withdrawn_ ? FailureCode::kRejected : FailureCode::kTimeout,
-                          message};
+    call->own_failure_ = {FailureCode::kTimeout, message};
+    if (call->is_withdrawn_) {
+      call->own_failure_ = {FailureCode::kRejected,
+                            fmt::format("{} {}, which also fails the later calls in flight",
+                                        DescribeCall(*call), cause)};
+    }
     call->min_start_position_ = 0;
     FailCall(call, *call->own_failure_, kNoStep);
   }

@@ -48,6 +48,7 @@ void NonDurableCalls::HandleMessage(const Caller& caller, Submit submit) {
   Require<CorruptData>(id.index >= job_state.end_index,
                        "call {} is submitted twice or out of order", id.index);
   job_state.end_index = id.index + 1;
+  job_state.connection = caller.connection;
   AbandonCalls(id.job, [&](CallIndex index, const OpenCall& /*call*/) {
     return index + submit.open_call_count <= id.index;
   });
@@ -106,6 +107,19 @@ void NonDurableCalls::HandleRegistryChanged() {
     });
     return state_.registry.jobs.FindJob(entry.first) == nullptr;
   });
+  const Registry& registry = state_.registry;
+  if (std::exchange(epoch_, registry.epoch) == registry.epoch) return;
+  // No outcome tells the client that a silent machine of its other ranks has been evicted.
+  const auto is_evicted = [&](const JobRank& rank) {
+    return !registry.members.Contains(rank.rank);
+  };
+  for (const auto& [job, job_state] : jobs_) {
+    if (std::ranges::none_of(registry.jobs.FindJob(job)->ranks, is_evicted)) continue;
+    StatusReply notice;
+    notice.status.epoch = registry.epoch;
+    notice.status.members = registry.members;
+    clients_.SendMessage(job_state.connection, notice);
+  }
 }
 
 void NonDurableCalls::Poll() {

@@ -48,6 +48,7 @@ class NonDurableCalls {
   struct JobState {
     Time worker_deadline{};
     CallIndex end_index = 0;
+    ConnectionId connection = 0;                     // Of the latest call.
     std::optional<std::uint32_t> requested_version;  // Of the StartRequest in this epoch.
     std::map<CallIndex, OpenCall> calls;
   };
@@ -72,6 +73,7 @@ class NonDurableCalls {
   JobOutbox& outbox_;
   const Time& now_;
   std::map<JobId, JobState> jobs_;
+  Epoch epoch_ = 0;      // Of the registry at its latest change.
   StepSummary summary_;  // On the root, it includes the reports of other machines.
   Time summary_time_ = kNever;
 };
