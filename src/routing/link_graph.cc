@@ -24,8 +24,12 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
     reverse_links_[link] = IsUsable(link) ? topology.GetReverseLink(link) : link;
     if (!IsUsable(link)) continue;
     ++usable_link_count_;
-    capacities_[link] = ComputeDetouredCapacity(view.link_capacities[link],
-                                                view.link_capacities[GetReverseLink(link)]);
+    // A detour starts on a healthy link, and a machine that forwards slowly has none.
+    bool has_detour = false;
+    for (int port = 0; port < kPortCount; ++port)
+      has_detour |= view.link_capacities[MakeLinkId(GetSender(link), port)] == 1;
+    capacities_[link] = ComputeDetouredCapacity(
+        view.link_capacities[link], has_detour ? view.link_capacities[GetReverseLink(link)] : 0);
     if (std::min(view.link_capacities[link], view.link_capacities[GetReverseLink(link)]) < 1)
       slow_edges_.push_back(link);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "routing/link_prices.h"
 #include "routing/messages.h"
 
 namespace hulmesh {
@@ -40,6 +41,16 @@ float LinkObjective::ComputeTarget(const Vector& loads) const {
     weight_sum += weight;
   }
   return weight_sum > 0 ? load_sum / weight_sum : 0;
+}
+
+void LinkObjective::RaiseRecoveredLevels(std::span<const std::int32_t> priced_defects, int layer) {
+  const auto raise_levels = [&](Vector& levels) {
+    RaiseRecoveredPrices(*context_.graph, priced_defects, context_.placement.get(), layer, levels);
+  };
+  raise_levels(levels_);
+  raise_levels(iterate_);
+  for (auto& [wave, levels] : wave_levels_) raise_levels(levels);
+  MoveLevels(levels_, 0);
 }
 
 // The target comes from all batches. That of one would be 0 when the most expensive links get no

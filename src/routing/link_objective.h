@@ -37,6 +37,9 @@ class LinkObjective {
   // Returns the mean of `loads`, weighted by surcharge: an estimate of the least possible maximum.
   [[nodiscard]] float ComputeTarget(const Vector& loads) const;
 
+  // Applies RaiseRecoveredPrices to all levels.
+  void RaiseRecoveredLevels(std::span<const std::int32_t> priced_defects, int layer);
+
   // Returns the levels for the solver's next batch.
   [[nodiscard]] const Vector& GetIterate() const { return iterate_; }
   // Takes a step of exponentiated gradient descent, given the total loads of `batch_count` batches.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "routing/integer_packing.h"
 
@@ -15,6 +16,8 @@ constexpr std::size_t kStaticCodeCount = 256;
 // One step of 0.6% moves about 5% of a busy link's load.
 constexpr float kMessageCodesPerLevel = 160;
 constexpr std::size_t kMessageCodeCount = 1024;
+// The defect of an edge that routes avoid. A step of 1 is less than any flooded change of capacity.
+constexpr std::int32_t kMaxDefect = 63;
 // A token that takes a link with one very slow direction may need a detour of this many extra hops.
 constexpr float kDetourHopCount = 4;
 // A very slow edge costs at least this many times its most expensive alternative. Prices would make
@@ -58,25 +61,86 @@ Cost FindMaxAlternativeCost(const LinkGraph& graph, std::span<const Cost> costs,
 
 }  // namespace
 
-Bytes EncodeSurcharges(std::span<const float> surcharges) {
-  std::vector<std::int32_t> codes;
-  codes.reserve(surcharges.size());
-  for (const float surcharge : surcharges) {
-    codes.push_back(
-        static_cast<std::int32_t>(Encode(surcharge, kMessageCodesPerLevel, kMessageCodeCount)));
+std::vector<std::int32_t> RateEdgeDefects(const LinkGraph& graph) {
+  std::vector<std::int32_t> defects(graph.GetLinkIdCount());
+  for (const LinkId edge : graph.GetSlowEdges()) {
+    const float capacity = (graph.GetEdgeCapacity(edge) + GetMeasuredEdgeCapacity(graph, edge)) / 2;
+    defects[edge] = static_cast<std::int32_t>(std::ceil((1 - capacity) * (kMaxDefect - 1)));
+  }
+  const MachineSet& drained = graph.GetView().drained;
+  for (LinkId edge = 0; edge < defects.size(); ++edge) {
+    if (!graph.IsUsable(edge) || drained.Contains(GetSender(edge)) ||
+        drained.Contains(graph.GetReceiver(edge))) {
+      defects[edge] = kMaxDefect;
+    }
+  }
+  return defects;
+}
+
+void RaiseRecoveredPrices(const LinkGraph& graph, std::span<const std::int32_t> priced_defects,
+                          const Placement* placement, int layer, std::span<float> prices) {
+  if (std::ranges::max(priced_defects) <= 0) return;
+  const std::vector<std::int32_t> defects = RateEdgeDefects(graph);
+  // Returns the mean over the edges of `machine` that were healthy, or kNoPrice without any.
+  constexpr float kNoPrice = std::numeric_limits<float>::lowest();
+  const auto compute_mean_price = [&](MachineId machine, bool is_inbound) {
+    float sum = 0;
+    float count = 0;
+    for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+      const LinkId edge = is_inbound ? graph.GetReverseLink(link) : link;
+      if (!graph.IsUsable(edge) || priced_defects[edge] != 0) continue;
+      sum += prices[edge];
+      ++count;
+    }
+    return count > 0 ? sum / count : kNoPrice;
+  };
+  for (MachineId machine = 0; machine < graph.GetMachineCount(); ++machine) {
+    std::vector<LinkId> edges;
+    for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+      const LinkId edge = graph.GetReverseLink(link);
+      if (defects[edge] < priced_defects[edge]) edges.push_back(edge);
+    }
+    if (edges.empty()) continue;
+    float price = compute_mean_price(machine, true);
+    const auto get_raised_price = [&](LinkId edge) {
+      return std::max({price, prices[edge], compute_mean_price(GetSender(edge), false)});
+    };
+    // A machine that has recovered as a whole gets one price, at least that of its replicas.
+    if (price == kNoPrice) {
+      for (const LinkId edge : edges) price = get_raised_price(edge);
+      for (int expert = 0; placement != nullptr && expert < placement->GetExpertCount(); ++expert) {
+        const std::span<const MachineId> hosts = placement->GetHosts(layer, expert);
+        if (!std::ranges::binary_search(hosts, machine)) continue;
+        for (const MachineId host : hosts) price = std::max(price, compute_mean_price(host, true));
+      }
+    }
+    for (const LinkId edge : edges) prices[edge] = get_raised_price(edge);
+  }
+}
+
+Bytes EncodeSurcharges(std::span<const float> surcharges, const LinkGraph& graph) {
+  std::vector<std::int32_t> codes = RateEdgeDefects(graph);
+  for (LinkId edge = 0; edge < codes.size(); ++edge) {
+    codes[edge] = static_cast<std::int32_t>(kMessageCodeCount * codes[edge]) +
+                  static_cast<std::int32_t>(
+                      Encode(surcharges[edge], kMessageCodesPerLevel, kMessageCodeCount));
   }
   return PackIntegers(codes);
 }
 
-std::vector<float> DecodeSurcharges(ByteView encoded, int link_id_count) {
+std::vector<float> DecodeSurcharges(ByteView encoded, const LinkGraph& graph,
+                                    const Placement* placement, int layer) {
   static const std::vector<float> kTable =
       MakeDecodingTable(kMessageCodesPerLevel, kMessageCodeCount);
-  std::vector<std::int32_t> codes(link_id_count);
+  std::vector<std::int32_t> codes(graph.GetLinkIdCount());
   AddPackedIntegers(encoded, codes);
-  std::vector<float> surcharges(link_id_count);
-  std::ranges::transform(codes, surcharges.begin(), [](std::int32_t code) {
-    return kTable[static_cast<std::uint32_t>(code) % kMessageCodeCount];
-  });
+  std::vector<float> surcharges(codes.size());
+  for (LinkId edge = 0; edge < codes.size(); ++edge) {
+    const auto code = static_cast<std::uint32_t>(codes[edge]);
+    surcharges[edge] = kTable[code % kMessageCodeCount];
+    codes[edge] = static_cast<std::int32_t>(code / kMessageCodeCount);
+  }
+  RaiseRecoveredPrices(graph, codes, placement, layer, surcharges);
   return surcharges;
 }
 

@@ -10,10 +10,22 @@
 // per LinkId.
 namespace hulmesh {
 
-// The surcharges of a message.
-[[nodiscard]] Bytes EncodeSurcharges(std::span<const float> surcharges);
-// Empty `encoded` gives zeros. Throws CorruptData.
-[[nodiscard]] std::vector<float> DecodeSurcharges(ByteView encoded, int link_id_count);
+// Returns a number for each edge that is 0 if it is healthy, and falls whenever a change of the
+// view makes the edge cheaper.
+[[nodiscard]] std::vector<std::int32_t> RateEdgeDefects(const LinkGraph& graph);
+
+// The price of an edge that was down or slow has decayed, and would draw all tokens of a busy host
+// to it. This raises `prices`, which were computed with `priced_defects`, to those of the
+// alternatives on each edge that has recovered since. `placement` may be null.
+void RaiseRecoveredPrices(const LinkGraph& graph, std::span<const std::int32_t> priced_defects,
+                          const Placement* placement, int layer, std::span<float> prices);
+
+// Returns the surcharges of a message, with the defects of the `graph` for which they are.
+[[nodiscard]] Bytes EncodeSurcharges(std::span<const float> surcharges, const LinkGraph& graph);
+// Returns them for `graph`, as RaiseRecoveredPrices. Empty `encoded` gives zeros. Throws
+// CorruptData.
+[[nodiscard]] std::vector<float> DecodeSurcharges(ByteView encoded, const LinkGraph& graph,
+                                                  const Placement* placement, int layer);
 
 // Returns `surcharges` in the format of ClusterConfig::static_link_prices.
 [[nodiscard]] Bytes EncodeStaticSurcharges(std::span<const float> surcharges);

@@ -30,14 +30,15 @@ float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration 
 
 }  // namespace
 
-std::span<const Cost> CostCache::GetCosts(const RoutingContext& context,
+std::span<const Cost> CostCache::GetCosts(const RoutingContext& context, int layer,
                                           const std::shared_ptr<const Bytes>& surcharges) {
   if (graph_ != context.graph || surcharges_ != surcharges) {
     graph_ = context.graph;
     surcharges_ = surcharges;
-    costs_ = ComputeLinkCosts(context.config, *graph_,
-                              surcharges ? DecodeSurcharges(*surcharges, context.GetLinkIdCount())
-                                         : std::vector<float>());
+    costs_ = ComputeLinkCosts(
+        context.config, *graph_,
+        surcharges ? DecodeSurcharges(*surcharges, *graph_, context.placement.get(), layer)
+                   : std::vector<float>());
   }
   return costs_;
 }
@@ -161,7 +162,8 @@ void PacedBatch::RouteBlock() {
   const std::shared_ptr<const Bytes>& surcharges =
       relay_ && relay_->GetSurcharges() ? relay_->GetSurcharges() : initial_surcharges_;
   context_.builder.RouteBlock(
-      *context_.graph, (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, surcharges),
+      *context_.graph,
+      (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, request_.layer, surcharges),
       depth_weight_, std::span(queries).first(block_.size()), block_);
 }
 

@@ -12,8 +12,8 @@ namespace hulmesh {
 // The costs of one set of surcharges on one view, computed when first needed.
 class CostCache {
  public:
-  // `surcharges` is null, or a result of EncodeSurcharges.
-  std::span<const Cost> GetCosts(const RoutingContext& context,
+  // `surcharges` is null, or a result of EncodeSurcharges for `layer`.
+  std::span<const Cost> GetCosts(const RoutingContext& context, int layer,
                                  const std::shared_ptr<const Bytes>& surcharges);
 
  private:

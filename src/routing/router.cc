@@ -175,9 +175,9 @@ class TreeRouter final : public Router {
     Layer& layer = layers_[request.layer];
     const std::shared_ptr<const Bytes>& surcharges = layer.surcharges;
     if (IsAdaptive() && (surcharges || !batch->IsSmall())) {
-      batch->SetSurcharges(
-          surcharges ? surcharges
-                     : std::make_shared<const Bytes>(EncodeSurcharges(demand.ComputeSurcharges())));
+      batch->SetSurcharges(surcharges ? surcharges
+                                      : std::make_shared<const Bytes>(EncodeSurcharges(
+                                            demand.ComputeSurcharges(), *context_.graph)));
     }
     const double peak_bytes = demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
@@ -253,9 +253,9 @@ class TreeRouter final : public Router {
       order = {context_.graph, surcharges, {candidates.begin(), candidates.end()}};
       order.sorted = order.candidates;
       if (surcharges)
-        SortHolders(CostCache().GetCosts(context_, surcharges), kMaxPricedHolderRatio,
+        SortHolders(CostCache().GetCosts(context_, layer, surcharges), kMaxPricedHolderRatio,
                     order.sorted);
-      SortHolders(unpriced_costs_.GetCosts(context_, nullptr), kMaxUnpricedHolderRatio,
+      SortHolders(unpriced_costs_.GetCosts(context_, layer, nullptr), kMaxUnpricedHolderRatio,
                   order.sorted);
     }
     std::ranges::copy(order.sorted, candidates.begin());
@@ -265,7 +265,8 @@ class TreeRouter final : public Router {
     std::vector<float> weights(context_.GetLinkIdCount());
     if (!context_.graph) return weights;
     CostCache cache;
-    const std::span<const Cost> costs = cache.GetCosts(context_, layers_[latest_layer_].surcharges);
+    const std::span<const Cost> costs =
+        cache.GetCosts(context_, latest_layer_, layers_[latest_layer_].surcharges);
     for (LinkId link = 0; link < weights.size(); ++link) {
       if (context_.graph->IsUsable(link))
         weights[link] = static_cast<float>(costs[link]) / kHopCost;

@@ -115,6 +115,7 @@ void StepController::AddSamples(std::span<const SourceSample> samples, Time now)
 }
 
 void StepController::HandleReport(std::span<const std::int32_t> counters, Time now) {
+  FollowGraph();
   const std::uint32_t wave = next_report_++;
   has_report_ = true;
   round_trip_time_ = now - waves_[wave].time;
@@ -157,6 +158,13 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
       idle_report_count_ >= kMaxIdleReportCount) {
     is_sending_finished_ = true;
   }
+}
+
+void StepController::FollowGraph() {
+  if (!objectives_ || priced_graph_ == context_.graph) return;
+  const std::vector defects = RateEdgeDefects(*std::exchange(priced_graph_, context_.graph));
+  objectives_->phase.RaiseRecoveredLevels(defects, request_.layer);
+  objectives_->overlap.RaiseRecoveredLevels(defects, request_.layer);
 }
 
 void StepController::UpdateSwitchBytes() {
@@ -225,6 +233,8 @@ void StepController::ScheduleSolver(Time now) {
       prior.overlap = prior.phase;
     }
     objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
+    priced_graph_ = levels_.phase.empty() ? context_.graph : levels_.graph;
+    FollowGraph();
   }
   // The layer's prices suffice for known demand, unless a paced step has little margin.
   if (solver_token_limit_ == 0 && !IsHolding() && levels_.graph == context_.graph &&
@@ -258,6 +268,7 @@ void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
 }
 
 std::optional<Wave> StepController::Poll(Time now) {
+  FollowGraph();
   RunSolver(now);
   if (now < GetNextWaveTime()) return std::nullopt;
   return MakeWave(now);
@@ -401,7 +412,8 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
                              static_cast<float>(1.5 * min_seconds / paced_seconds) * token_count_;
   wave.surcharges = EncodeSurcharges(
       objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
-                                 objectives_->overlap.ComputeWaveLevels(next_wave_, progress)));
+                                 objectives_->overlap.ComputeWaveLevels(next_wave_, progress)),
+      *context_.graph);
   return static_cast<float>(seconds / paced_seconds) * token_count_;
 }
 
@@ -435,7 +447,7 @@ void StepController::StoreLevels(Wave& wave) {
              round_trip_time_,
              bound_ratio_};
   wave.layer_surcharges =
-      EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
+      EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap), *context_.graph);
 }
 
 // A link's measured load normally trails the planned one. It is larger if other traffic uses the

@@ -49,6 +49,8 @@ class StepController {
   [[nodiscard]] bool IsSkewed() const;
   // True while the sources of a short first step wait for the solver's prices.
   [[nodiscard]] bool IsHolding() const { return is_held_ && expected_seconds_ < 0 && IsSolving(); }
+  // Adapts the objectives to the latest view.
+  void FollowGraph();
   void UpdateSwitchBytes();
   // Compares the first complete estimate of the demand with that of the layer's prices.
   void ClassifyDemand();
@@ -115,6 +117,7 @@ class StepController {
   int solver_token_limit_ = 0;
   Time solver_time_{};  // When its work so far should have ended.
   std::optional<StepObjectives> objectives_;
+  std::shared_ptr<const LinkGraph> priced_graph_;  // Of `objectives_`.
 
   float token_count_ = 0;
   float reported_count_ = 0;

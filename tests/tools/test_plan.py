@@ -156,6 +156,48 @@ def test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine(run_plan):
     assert max(step["load_ratio"] for step in report["steps"]) <= 1.2
 
 
+def list_link_faults(kind, step, machine, directions, options=""):
+    faults = (
+        f"step={step},kind={kind},machine={machine},direction={direction}{options}"
+        for direction in directions
+    )
+    return [f"--fault={fault}" for fault in faults]
+
+
+ALL_DIRECTIONS = ("+x", "-x", "+y", "-y", "+z", "-z")
+# Machine 13 hosts a hot expert, and machine 14 is its neighbor in +x.
+HOT_MACHINE_FLAGS = ("--torus=4x4x4", "--experts=32", "--top-k=4", "--optimize=0", "--steps=5")
+SLOW_NEIGHBOR_FAULTS = list_link_faults(
+    "slow_link", 1, 14, ALL_DIRECTIONS, ",fraction=0.05,one_way"
+)
+LINK_RECOVERY = list_link_faults("restore_link", 4, 13, ["+x"])
+CRASH_AND_RESTART = "--fault=step=1,kind=kill,machine={0} --fault=step=4,kind=restart,machine={0}"
+RECOVERIES = {
+    "slow_link": list_link_faults("slow_link", 1, 13, ["+x"]) + LINK_RECOVERY,
+    "half_link": list_link_faults("slow_link", 1, 13, ["+x"], ",fraction=0.5") + LINK_RECOVERY,
+    "cut_link": list_link_faults("cut_link", 1, 13, ["+x"]) + LINK_RECOVERY,
+    "slow_neighbor": SLOW_NEIGHBOR_FAULTS + list_link_faults("restore_link", 4, 14, ALL_DIRECTIONS),
+    "dead_neighbor": CRASH_AND_RESTART.format(14).split(),
+    "dead_replica": [*CRASH_AND_RESTART.format(13).split(), "--workload=two_replicas"],
+}
+
+
+@pytest.mark.parametrize("faults", RECOVERIES.values(), ids=RECOVERIES.keys())
+def test_step_after_a_recovery_does_not_flood_the_recovered_link(run_plan, faults):
+    """On the decayed prices, a long step has 1.36 to 3.0, and a short one 6 to 12."""
+    long_steps = run_plan(*HOT_MACHINE_FLAGS, *faults, "--link-latency=6ms", compression="on")
+    assert long_steps["steps"][4]["load_ratio"] <= 1.2
+    # These steps get no feedback, and have up to 1.3 without a fault.
+    short_steps = run_plan(*HOT_MACHINE_FLAGS, *faults, "--link-rate=2Gbit", compression="on")
+    assert short_steps["steps"][4]["load_ratio"] <= 1.5
+
+
+def test_routes_avoid_a_slow_machine_beside_a_hot_one(run_plan):
+    """If its links count as having detours, the steps have 3.8 to 4.2."""
+    report = run_plan(*HOT_MACHINE_FLAGS, *SLOW_NEIGHBOR_FAULTS, compression="on")
+    assert max(step["load_ratio"] for step in report["steps"]) <= 1.2
+
+
 def test_compression_lowers_link_bytes_and_the_bound_but_not_the_switch(run_plan):
     flags = ("--torus", "4x4x4", "--experts", 32, "--steps", 1)
     plain, compressed = (run_plan(*flags, compression=mode)["steps"][0] for mode in ("off", "on"))
