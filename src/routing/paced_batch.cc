@@ -12,6 +12,10 @@ namespace {
 // outweighs the noise.
 constexpr float kShallowDepthWeight = 0.75F;
 
+// The tokens of a block take the same link into a busy host, which adds to the noise of its loads.
+// So a short batch with prices has smaller blocks, as far as it needs for this many.
+constexpr std::size_t kMinBlockCount = 16;
+
 // Returns the weight of a tree's depth against its size: 1 if a token's round trip takes all of the
 // step's time, and 0 if it takes under an eighth.
 float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration busiest_link_time) {
@@ -117,9 +121,15 @@ double PacedBatch::GetDueCount(Time time) const {
   return due_points_.back().count;
 }
 
+std::size_t PacedBatch::GetNextBlockSize() const {
+  std::size_t size = context_.builder.GetBlockSize();
+  if (initial_surcharges_) size = std::clamp<std::size_t>(tokens_.size() / kMinBlockCount, 1, size);
+  return std::min(size, GetUnsentCount());
+}
+
 Time PacedBatch::GetNextSendTime() const {
   if (padding_tokens_.empty() && GetUnsentCount() == 0) return kNever;
-  const auto block_size = std::min<std::size_t>(context_.builder.GetBlockSize(), GetUnsentCount());
+  const auto block_size = GetNextBlockSize();
   const double count = static_cast<double>(sent_count_) + phase_ * static_cast<double>(block_size);
   if (!padding_tokens_.empty() || sent_count_ < block_start_ + block_.size() ||
       count <= due_points_[0].count) {
@@ -155,7 +165,7 @@ void PacedBatch::RouteBlock() {
   std::array<RouteQuery, DistanceTable::kColumnCount> queries;
   block_start_ = sent_count_;
   block_graph_ = context_.graph;
-  block_.resize(std::min<std::size_t>(context_.builder.GetBlockSize(), GetUnsentCount()));
+  block_.resize(GetNextBlockSize());
   for (std::size_t index = 0; index < block_.size(); ++index) {
     queries[index] = {&request_, context_.machine, tokens_[block_start_ + index]};
   }

@@ -57,6 +57,7 @@ class PacedBatch final : public BatchRouter {
  private:
   // Returns the tokens that are due at `time`, with fractions.
   [[nodiscard]] double GetDueCount(Time time) const;
+  [[nodiscard]] std::size_t GetNextBlockSize() const;
   void RouteBlock();
 
   RoutingContext& context_;
