@@ -45,8 +45,8 @@ At the workers, with two prefills for each of the two kinds of expert function:
 | A limit that only arrivals renew | 5.2, 5.1, 4.5, 4.9 | 7.0 to 7.4 |
 | Kept: a batch that finds two jobs renews it too | 0.08, 0.13, 0.98, 0.08 | 7.8 to 8.2 |
 
-The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200, and is
-not explained; the worker had seen only batches of a few rows by then, so its cost estimate may have been poor. The prefill now shares its time with about 200 decode steps.
+The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200
+([NW231](bugs/NW231-preempted-batch-lifts-the-turn-limit.md)). The prefill now shares its time with about 200 decode steps.
 
 ## Fetches
 

@@ -43,6 +43,12 @@ class BatchWaitPolicy {
     }
     expert_seconds_ = std::clamp(expert_seconds_, 0.0, mean_seconds / mean_share);
     row_seconds_ = mean_seconds - expert_seconds_ * mean_share;
+    // One preempted batch can make `row_seconds_` 0, so a turn follows the measured times instead.
+    // A much smaller batch gives only a lower bound, because of its fixed cost.
+    const double turn_seconds =
+        std::max(ConvertToSeconds(kMaxTurnTime), 10 * expert_seconds_ * max_expert_count_);
+    const double turn_rows = std::min<double>(turn_seconds / seconds, UINT32_MAX);
+    if (2 * rows >= turn_row_count_ || turn_rows > turn_row_count_) turn_row_count_ = turn_rows;
   }
 
   // Returns whether a batch of `row_count` rows takes long enough to wake a thread for other work.
@@ -55,10 +61,7 @@ class BatchWaitPolicy {
   // Returns how many rows a batch may have while other jobs wait for it: those of kMaxTurnTime, or
   // as many as keep the fixed cost of a call at a tenth.
   [[nodiscard]] std::size_t GetTurnRowCount() const {
-    const double seconds =
-        std::max(ConvertToSeconds(kMaxTurnTime), 10 * expert_seconds_ * max_expert_count_);
-    return row_seconds_ * UINT32_MAX <= seconds ? UINT32_MAX
-                                                : static_cast<std::size_t>(seconds / row_seconds_);
+    return static_cast<std::size_t>(turn_row_count_);
   }
 
   // Returns how long `row_count` rows wait, if `remaining_count` more are expected in their step.
@@ -117,6 +120,7 @@ class BatchWaitPolicy {
   double max_expert_count_ = 1;
   double expert_seconds_ = 0;
   double row_seconds_ = 0;
+  double turn_row_count_ = 0;
   int cheap_batch_count_ = 0;
 };
 

@@ -49,6 +49,20 @@ TEST(BatchWaitPolicyTest, CallsAreCheapFromOneFastBatchUntilManySlowOnes) {
   }
 }
 
+TEST(BatchWaitPolicyTest, OnePreemptedSmallBatchDoesNotLiftTheLimitOfATurn) {
+  constexpr Duration kRowTime = 200us;
+  BatchWaitPolicy policy;
+  for (int count = 0; count < 30; ++count)
+    policy.RecordBatch(1, 1 + count % 2, (1 + count % 2) * kRowTime);
+  policy.RecordBatch(1, 1, 30ms);
+  for (int count = 0; count < 20; ++count) {
+    const std::size_t row_count = policy.GetTurnRowCount();
+    ASSERT_LT(row_count, 500);
+    policy.RecordBatch(4, row_count, row_count * kRowTime);
+  }
+  EXPECT_GE(policy.GetTurnRowCount(), 90);
+}
+
 TEST(BatchWaitPolicyTest, TakesUnknownCallsForSlowAndLearnsThatTheyAreFast) {
   EXPECT_TRUE(BatchWaitPolicy().IsSlow(1));
   EXPECT_FALSE(TrainPolicy(1us, 1us).IsSlow(8));
