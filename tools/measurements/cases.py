@@ -64,8 +64,8 @@ Case = BenchCase | TailCase | BaselineCase
 
 
 def list_cases() -> list[Case]:
-    cases: list[Case] = [*list_speed_cases(), *list_fault_cases(), *list_overload_cases()]
-    return [*cases, *list_tail_cases(), *list_baseline_cases()]
+    cases: list[Case] = [*list_speed_cases(), *list_fault_cases(), make_overlap_case()]
+    return [*cases, *list_overload_cases(), *list_tail_cases(), *list_baseline_cases()]
 
 
 def list_baseline_cases() -> Iterator[BaselineCase]:
@@ -178,6 +178,22 @@ def list_fault_cases() -> Iterator[BenchCase]:
                 yield BenchCase(
                     f"fault/{setup}/{event}/{moment}", flags, 25, step_count, tuple(faults)
                 )
+
+
+def make_overlap_case() -> BenchCase:
+    """Slow and cut links and four dead neighbors at peak load, and then their return."""
+    links = {
+        "machine=41,direction=+x": "slow_link,fraction=0.1",
+        "machine=200,direction=+y": "slow_link,fraction=0.1,one_way",
+        "machine=90,direction=+z": "cut_link",
+        "machine=300,direction=-x": "cut_link,one_way",
+    }
+    events = [(f"{kind},{link}", f"restore_link,{link}") for link, kind in links.items()]
+    events += [(f"kill,machine={id}", f"restart,machine={id}") for id in (100, 101, 108, 109)]
+    faults = [f"step={FAULT_STEP},at=combine,kind={failure}" for failure, _ in events]
+    faults += [f"step={RECOVERY_STEP},kind={recovery}" for _, recovery in events]
+    flags = "--workload two_replicas --hidden 7168"
+    return BenchCase("fault/overlap", flags, 100, RECOVERY_STEP_COUNT, tuple(faults))
 
 
 def list_overload_cases() -> Iterator[BenchCase]:
