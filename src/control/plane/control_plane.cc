@@ -16,9 +16,6 @@ namespace {
 constexpr std::uint64_t kFirstLeadershipRequestId = 1;
 constexpr std::uint64_t kFirstLookupRequestId = std::uint64_t{1} << 62U;
 
-// The machines of one worker change together, and should share an event.
-constexpr Duration kWorkerEventDelay = std::chrono::milliseconds(50);
-
 StoreCall MakeStoreCall(ControlHost& host, std::uint64_t first_request_id) {
   return {[&host](const StoreRequest& request) { host.SendStoreRequest(request); },
           first_request_id};
@@ -292,7 +289,8 @@ void ControlPlane::UpdateView() {
     return;
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
-  worker_event_time_ = std::min(worker_event_time_, now_ + kWorkerEventDelay);
+  // The machines of one worker change together, and should share an event.
+  worker_event_time_ = std::min(worker_event_time_, now_ + kLinkStateDelay);
   const bool has_same_suspects = view.unresponsive_links == state_.view.unresponsive_links;
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);

@@ -16,9 +16,6 @@ constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
 // Half of a long step's batch is in flight only if the machines are behind the router's pace, and
 // more would only lengthen the queues. Measurements: journal/data-plane-limits.md.
 constexpr std::uint32_t kMinWindowTokenCount = 64;
-// The wait for a worker doubles between these.
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -168,8 +165,7 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
   const SlotMask final_slots = route.refused_slots & ~temporary_slots;
   if (route.refused_slots != 0 && final_slots == 0) {
     failed.has_waited = true;
-    failed.retry_delay = std::clamp(2 * failed.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-    return ScheduleResend(token_index, failed.retry_delay);
+    return ScheduleRetry(token_index, failed.retry_delay);
   }
   for (const UnavailableSlots& answer : failed.answers) {
     if (answer.reason != UnavailableReason::kOtherModel || (answer.slots & final_slots) == 0)

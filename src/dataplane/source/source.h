@@ -87,6 +87,8 @@ class Source {
   void SetStage(std::uint32_t token_index, Stage stage);
   // Between two rounds, the token waits for the next one instead.
   void ScheduleResend(std::uint32_t token_index, Duration delay = {});
+  // The same, for a host that is not ready yet. Doubles `delay`.
+  void ScheduleRetry(std::uint32_t token_index, Duration& delay);
   // Requires an unfinished token, but no round.
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                    std::span<const PartialSumView> sums, const BackupPaths& backup_paths);

@@ -8,6 +8,9 @@ namespace {
 // A step is long if its links need several round trips of a token.
 constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
+// The wait for a host that reads the next entries of the log, or loads its experts.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
 // The hedges of a shard's sources add at most one in this many tokens, after a burst.
 constexpr std::uint32_t kTokensPerHedge = 128;
 constexpr std::uint32_t kMaxHedgeBurst = 256;
@@ -28,6 +31,11 @@ void Source::SetStage(std::uint32_t token_index, Stage stage) {
 void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
   SetStage(token_index, IsRunning() ? Stage::kScheduled : Stage::kIdle);
   if (IsRunning()) round_->retries.emplace(context_.now + delay, token_index);
+}
+
+void Source::ScheduleRetry(std::uint32_t token_index, Duration& delay) {
+  delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay);
+  ScheduleResend(token_index, delay);
 }
 
 void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {

@@ -3,14 +3,6 @@
 #include "dataplane/relay/route_codec.h"
 
 namespace hulmesh {
-namespace {
-
-// The wait for a host that reads the next entries of the log, or loads its experts, doubles between
-// these.
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
-
-}  // namespace
 
 shard_event::SourceProgress TwoCallSource::DescribeProgress() const {
   shard_event::SourceProgress progress = Source::DescribeProgress();
@@ -80,7 +72,8 @@ void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& d
     // The rejection may be due to the attempt's age, or to a placement that has been retired.
     if (!IsOfThisEpoch(attempt)) return ScheduleResend(token_index);
     // The host may yet accept the slot of that attempt. It now rejects those of earlier epochs.
-    if (token.has_older_attempt) return ScheduleResend(token_index, kMinRetryDelay);
+    if (token.has_older_attempt)
+      return ScheduleRetry(token_index, rejected_tokens_[token_index].retry_delay);
     rejected_tokens_[token_index].rejections.push_back(
         {slot, std::exchange(hosts[slot], kNoMachine),
          ((delivery.failed_slots >> slot) & 1U) != 0});
@@ -173,8 +166,7 @@ void TwoCallSource::RetryToken(std::uint32_t token_index) {
       if (!entry.is_final) rejected.awaited_hosts.Insert(entry.host);
       return !entry.is_final;
     });
-    rejected.retry_delay = std::clamp(2 * rejected.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-    return ScheduleResend(token_index, rejected.retry_delay);
+    return ScheduleRetry(token_index, rejected.retry_delay);
   }
   route.refused_slots &= ~awaited_slots;
   HandleRoutedToken(token_index, route);

@@ -20,7 +20,6 @@ using namespace std::chrono_literals;
 constexpr Duration kConnectTimeout = 300ms;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 200ms;
-constexpr Duration kWarningInterval = 60s;
 constexpr std::size_t kMaxAttemptCount = 32;
 // Holds what a link sends in the longest batching delay.
 constexpr int kLocalSendBufferBytes = 256 << 10;
@@ -259,7 +258,7 @@ void LinkConnector::FailDial(Port port, Time attempt_time) {
 
 void LinkConnector::LogFailure(const Error& error, Time now) {
   if (now < next_warning_time_) return;
-  next_warning_time_ = now + kWarningInterval;
+  next_warning_time_ = now + Listener::kWarningInterval;
   spdlog::warn("rejected a link: {}", error.what());
 }
 

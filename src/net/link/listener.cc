@@ -10,11 +10,6 @@
 #include "io/unix_socket.h"
 
 namespace hulmesh {
-namespace {
-
-constexpr Duration kWarningInterval = std::chrono::seconds(60);
-
-}  // namespace
 
 void Listener::AddTo(PollSet& poll_set) const {
   if (resume_time_ != Time{} && ReadClock() < resume_time_) {

@@ -14,6 +14,8 @@ inline constexpr int kReservedDescriptorCount = 32;
 class Listener {
  public:
   static constexpr Duration kPauseTime = std::chrono::milliseconds(100);
+  // Between two warnings about connections, which a peer can cause at any rate.
+  static constexpr Duration kWarningInterval = std::chrono::seconds(60);
 
   // Accepts no connection that would leave fewer than `reserved_count` descriptors free.
   explicit Listener(FileDescriptor socket, int reserved_count = 0)

@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Bytes that are not acknowledged this long after a round trip wait in a queue of the network.
-constexpr Duration kMaxQueueingDelay = 150ms;
 // Fewer late bytes, such as a lost heartbeat, say nothing about the rate.
 constexpr std::uint64_t kMinQueuedBytes = 8 << 10;
 constexpr double kMinFraction = 0.01;
@@ -17,8 +15,8 @@ constexpr double kHealthyFraction = 0.75;
 constexpr double kPacketHeaderBytes = 66;  // Ethernet, IPv4, and TCP with timestamps.
 // A traffic shaper passes a burst at any rate, so a throughput must be clearly above the estimate.
 constexpr double kMinRecoveryFactor = 1.5;
-constexpr Duration kProbeTime = 200ms;  // At the estimated rate.
-constexpr double kMaxProbeShare = 0.1;  // Of a link's time.
+constexpr double kProbeSampleCount = 2.5;  // At the estimated rate.
+constexpr double kMaxProbeShare = 0.1;     // Of a link's time.
 // That share would let a link at the lowest estimate wait a minute for the probe that clears it.
 constexpr Duration kMaxProbeInterval = 5s;
 // One acknowledgement covers several segments, so fewer bytes give a coarse rate.
@@ -66,8 +64,9 @@ std::uint64_t RateEstimator::GetSampleBytes() const {
 }
 
 double RateEstimator::GetProbeBytes() const {
-  return std::max(static_cast<double>(2 * GetSampleBytes()),
-                  GetFraction() * nominal_rate_ * ConvertToSeconds(kProbeTime));
+  return std::max(
+      static_cast<double>(2 * GetSampleBytes()),
+      GetFraction() * nominal_rate_ * kProbeSampleCount * ConvertToSeconds(kSampleTime));
 }
 
 Duration RateEstimator::GetProbeInterval() const {
@@ -96,7 +95,8 @@ double RateEstimator::ComputeFraction(const Observation& start, const Observatio
 bool RateEstimator::DetectBacklog(const Observation& observation) {
   const TcpCounters& counters = observation.counters;
   const std::uint64_t threshold = counters.acknowledged_bytes + kMinQueuedBytes;
-  if (observation.time >= queue_check_.time + kMaxQueueingDelay + counters.min_round_trip_time) {
+  // Bytes that are not acknowledged two samples after a round trip wait in a queue of the network.
+  if (observation.time >= queue_check_.time + 2 * kSampleTime + counters.min_round_trip_time) {
     has_network_queue_ = threshold <= queue_check_.written_bytes;
     queue_check_ = observation;
   }
