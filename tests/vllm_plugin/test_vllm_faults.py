@@ -195,8 +195,17 @@ def test_no_request_waits_while_etcd_is_paused(launcher, send_requests):
 
 
 def test_no_request_fails_while_another_engine_is_killed_and_restarts(launcher, send_requests):
+    def list_engines():
+        pid = launcher.process.pid
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return {int(each) for each in children if os.getpgid(int(each)) == int(each)}
+
     with send_requests([0, 1]) as wait_for_answers:
+        earlier_pids = list_engines()
         os.killpg(launcher.wait_for_pid(2), signal.SIGKILL)
+        launcher.wait_for_log("engine 2 has ended")
+        (pid,) = wait_until(lambda: list_engines() - earlier_pids)
+        os.killpg(pid, signal.SIGKILL)  # The first restart fails.
         wait_for_answers()
     launcher.wait_for_pid(2, start_count=2)
     # Some experts are now only on the new engine.

@@ -106,26 +106,24 @@ def is_listening(address: tuple[str, int]) -> bool:
 def supervise_engines(
     arguments: argparse.Namespace, state_dir: Path, engines: dict[int, EngineProcess]
 ) -> None:
-    """Restarts each engine that ends after it was ready. Exits if a first start fails, or if no
-    engine is left."""
+    """Restarts each engine that ends, and exits if a first start fails. A restart that fails, as it
+    does while etcd is down, is repeated. vLLM's own start takes long enough to pace that."""
     restarted_ranks = set()
-    while engines:
+    while True:
         for rank, engine in list(engines.items()):
             if (exit_code := engine.process.poll()) is not None:
                 stop_engines([engines.pop(rank)])
                 if not engine.is_ready and rank not in restarted_ranks:
                     sys.exit(f"engine {rank} has failed to start, with exit code {exit_code}")
                 print(f"engine {rank} has ended with exit code {exit_code}", flush=True)
-                if engine.is_ready:
-                    engines[rank] = EngineProcess(arguments, state_dir, rank)
-                    restarted_ranks.add(rank)
+                engines[rank] = EngineProcess(arguments, state_dir, rank)
+                restarted_ranks.add(rank)
             elif not engine.is_ready and is_listening(engine.address):
                 engine.is_ready = True
                 host, port = engine.address
                 url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
                 print(f"engine {rank} is ready at {url}, pid {engine.process.pid}", flush=True)
         time.sleep(_POLL_INTERVAL_SECONDS)
-    sys.exit("no engine is left")
 
 
 def main() -> None:

@@ -146,9 +146,10 @@ class Engine:
             # vLLM discards the outputs of its warm-up, which must not wait for other engines.
             self._store.warm_up_kernel(layer, x)
             return torch.zeros_like(x)
-        rank, batch = self._options.rank, (x, topk_idx, topk_weights)
+        # The client reads these types in place.
+        rank, batch = self._options.rank, (x, topk_idx.long(), topk_weights.float())
         if x.device.type != "cpu":  # They may be in a workspace that the experts' kernel reuses.
-            batch = (x.clone(), topk_idx.clone(), topk_weights.clone())
+            batch = (x.clone(), batch[1].clone(), batch[2].clone())
         self._kernel_lock.release()
         try:
             return self._repeat_step(self._client, layer, {rank: batch})[rank].output

@@ -1,5 +1,6 @@
 """The replacement of vLLM's expert layer, and the kernels of the experts that an engine holds."""
 
+import array
 import copy
 from collections.abc import Callable
 from typing import Any
@@ -54,12 +55,16 @@ class LocalExperts:
     def run_experts(self, experts: list[int], row_counts: list[int], rows: Any) -> Any:
         """Returns unweighted outputs: each row is a token with one expert of weight 1."""
         layer = self._kernel_layer
-        dtype = layer.quant_method.topk_indices_dtype or torch.int32
-        indexes = torch.tensor([self.indexes[each] for each in experts], dtype=dtype)
-        indexes = indexes.repeat_interleave(torch.tensor(row_counts))[:, None].to(rows.device)
-        weights = torch.ones(indexes.shape, dtype=torch.float32, device=rows.device)
+        # Each call of PyTorch costs tens of microseconds, since the weights evict its code.
+        pairs = zip(experts, row_counts, strict=True)
+        values = [self.indexes[each] for each, count in pairs for _ in range(count)]
+        indexes = torch.frombuffer(array.array("i", values), dtype=torch.int32).view(-1, 1)
+        indexes = indexes.to(rows.device, layer.quant_method.topk_indices_dtype)
+        weights = torch.ones_like(indexes, dtype=torch.float32)
         # vLLM sizes the kernels' workspace for one batch, and other engines can send more.
         size = layer.moe_config.max_num_tokens
+        if len(values) <= size:
+            return layer.forward_modular(rows, weights, indexes).clone()
         batches = zip(rows.split(size), weights.split(size), indexes.split(size), strict=True)
         return torch.cat([layer.forward_modular(*batch) for batch in batches])
 
