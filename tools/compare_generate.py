@@ -2,10 +2,12 @@
 
 Usage, with Transformers: PYTHONPATH=build/python taskset -c 0-7 python tools/compare_generate.py
 
-Both use the same processes and weights. The methods of gloo are those of compare_gloo.py, and
-gloo_group, which is gloo_slots with the expert function of parallelize. Those of Hulmesh are
-parallelize with its defaults and with lockstep=True. A figure is the time of a forward pass on the
-slowest rank, with one new token for each sequence.
+All methods use the same processes and weights. With plain, each process has the whole model. With
+gloo_stock, they run Transformers' own expert parallelism, in which each has the sequences of all.
+The other methods of gloo are those of compare_gloo.py, and gloo_group, which is gloo_slots with the
+expert function of parallelize. Those of Hulmesh are parallelize with its defaults, with
+lockstep=True and with durable=False. A figure is the time of a forward pass on the slowest rank,
+with one new token for each sequence.
 """
 
 import argparse
@@ -29,6 +31,7 @@ from compare_gloo import (
     print_case,
     start_cluster,
 )
+from transformers.distributed import DistributedConfig
 
 from hulmesh.transformers import parallelize
 
@@ -100,32 +103,43 @@ def list_methods(rank: int, model: Any, options: Any) -> dict[str, list[Any]]:
 
 
 def generate_tokens(model: Any, functions: list[Any], prompts: Any, count: int) -> None:
-    for layer, function in zip(model.model.layers, functions, strict=True):
+    for layer, function in zip(model.model.layers, functions, strict=False):
         layer.mlp.experts.run_on_cluster = function
     model.generate(prompts, max_new_tokens=count, min_new_tokens=count, do_sample=False)
 
 
-def run_rank(rank: int, options: Any, directory: Path, state_dir: Path) -> None:
+def run_rank(rank: int, options: Any, directory: Path, state_dirs: list[Path]) -> None:
     torch.set_num_threads(1)
-    torch.manual_seed(rank)
     transformers.logging.disable_progress_bar()
     os.environ.setdefault("GLOO_SOCKET_IFNAME", "lo")
     dist.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=RANK_COUNT)
-    model = parallelize(directory, state_dir)
-    methods = list_methods(rank, model, options)
+    model = parallelize(directory, state_dirs[0])
+    non_durable_model = parallelize(directory, state_dirs[1], durable=False)
+    load_model = functools.partial(transformers.AutoModelForCausalLM.from_pretrained, directory)
+    stock_config = DistributedConfig(tp_size=RANK_COUNT, enable_expert_parallel=True)
+    methods: dict[str, tuple[Any, list[Any]]] = {
+        "plain": (load_model(), []),
+        "gloo_stock": (load_model(distributed_config=stock_config), []),
+        **{name: (model, each) for name, each in list_methods(rank, model, options).items()},
+        "no_durable": (non_durable_model, []),
+    }
     for sequence_count in options.sequences:
-        prompts = torch.randint(model.config.vocab_size, (sequence_count, 1))
+        torch.manual_seed(sequence_count)
+        all_prompts = torch.randint(model.config.vocab_size, (RANK_COUNT * sequence_count, 1))
         count = 24 if sequence_count < 8 else 8 if sequence_count < 128 else 3
         rounds: dict[str, list[list[float]]] = {name: [] for name in methods}
         for index in range(1 + options.rounds):
-            for name, functions in methods.items():
-                run = functools.partial(generate_tokens, model, functions, prompts, count)
+            for name, method in methods.items():
+                prompts = all_prompts if name == "gloo_stock" else all_prompts[rank::RANK_COUNT]
+                run = functools.partial(generate_tokens, *method, prompts, count)
+                state_dir = state_dirs[name == "no_durable"]
                 values = [each / count for each in measure_round(run, state_dir)]
                 if index > 0:  # The first round is a warm-up.
                     rounds[name].append(values)
         if rank == 0:
             print_case(f"sequences={sequence_count:<3}", rounds)
     model.expert_parallelism.close()
+    non_durable_model.expert_parallelism.close()
     dist.destroy_process_group()
 
 
@@ -141,10 +155,10 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         save_model(Path(name), options)
-        with start_cluster(hidden=options.hidden, layers=options.layers) as cluster:
-            torch.multiprocessing.spawn(
-                run_rank, (options, Path(name), cluster.state_dir), RANK_COUNT
-            )
+        flags = {"hidden": options.hidden, "layers": options.layers}
+        with start_cluster(**flags) as first, start_cluster(**flags) as second:
+            state_dirs = [first.state_dir, second.state_dir]  # A rank has one worker.
+            torch.multiprocessing.spawn(run_rank, (options, Path(name), state_dirs), RANK_COUNT)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-# CN84: `sys.exit` with an error code hangs the job of a parallelized model (partly open)
+# CN84: `sys.exit` with an error code hangs the job of a parallelized model (open on Python 3.11)
 
 ## Found by
 
@@ -14,11 +14,13 @@ Python discards a `SystemExit` before it runs the handlers of `atexit`, so the e
 
 ## Fix
 
-Importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and none of its callers has run another instruction since.
+From Python 3.12, a `PY_UNWIND` callback of `sys.monitoring` sees the `SystemExit` that leaves the outermost frame of the main thread, however it was raised. It runs only when an exception leaves a frame, and nothing is patched.
+
+On Python 3.11, or if other tools have both unreserved ids, importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and none of its callers has run another instruction since.
 
 ## What remains
 
-`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper, and one inside a `try` block may count as caught. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
+On Python 3.11, `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper, and one inside a `try` block may count as caught. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
 
 ## Failed attempts
 
@@ -29,8 +31,8 @@ not an earlier lookup of `sys.exit`. It was undone in review: CPython forbids ch
 
 ## Cost
 
-`sys.exit` is a Python function.
+On Python 3.11, `sys.exit` is a Python function.
 
 ## Test
 
-`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/pytorch/test_python_torch_serving.py`, an expected failure with `raise SystemExit(1)`.
+`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/pytorch/test_python_torch_serving.py`, with two expected failures on Python 3.11. All six cases pass on 3.12, which was run by hand.

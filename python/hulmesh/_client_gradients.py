@@ -27,14 +27,18 @@ from hulmesh.steps import DispatchHandle
 _BACKWARD_LABEL = 2**64 - 3
 
 
-def _list_inputs(client: Job, batches: Batches) -> list[list[Any]]:
-    """Returns the rows, ids and weights of all ranks of `client` as tensors. Rows may be pairs."""
+def make_empty_batch(client: Job) -> tuple[torch.Tensor, ...]:
     settings = client.settings
-    empty_batch = (
+    return (
         torch.empty(0, settings.hidden_size, dtype=torch.bfloat16, device="cpu"),
         torch.empty(0, settings.top_k, dtype=torch.int64, device="cpu"),
-        torch.empty(0, settings.top_k, device="cpu"),
+        torch.empty(0, settings.top_k, dtype=torch.float32, device="cpu"),
     )
+
+
+def _list_inputs(client: Job, batches: Batches) -> list[list[Any]]:
+    """Returns the rows, ids and weights of all ranks of `client` as tensors. Rows may be pairs."""
+    empty_batch = make_empty_batch(client)
     x, ids, weights = zip(*(batches.get(rank, empty_batch) for rank in client.ranks), strict=True)
     id_copies = [torch.from_numpy(np.asarray(each).astype(np.int64)) for each in ids]
     return [list(x), id_copies, list(weights)]
@@ -116,7 +120,7 @@ def _replace_outputs(results: dict[int, RankResult], outputs: Mapping[int, Array
 
 def _list_outputs(client: Job, results: dict[int, RankResult]) -> Tensors:
     """A lost rank gets an empty tensor, with which the backward pass raises."""
-    empty = torch.empty(0, client.settings.hidden_size, dtype=torch.bfloat16, device="cpu")
+    empty = make_empty_batch(client)[0]
     return [results[rank].output if rank in results else empty for rank in client.ranks]
 
 

@@ -9,7 +9,7 @@ import tempfile
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from hulmesh.errors import Error
 
@@ -42,6 +42,17 @@ def run_program(*arguments: object, lock_path: object = None, **options: object)
     return process.stdout
 
 
+def read_status(state_dir: Path) -> dict[str, Any]:
+    """Raises Error unless the cluster serves."""
+    return json.loads(run_program("status", state_dir=state_dir, json=True))
+
+
+def write_placement(path: Path, rows: list[list[int]]) -> Path:
+    """Replaces the file, which the `up` of a process that has died may still read."""
+    path.with_suffix(".new").write_text(json.dumps({"physical_to_logical_map": rows}))
+    return path.with_suffix(".new").replace(path)
+
+
 def _factor_torus(machine_count: int) -> tuple[int, int, int]:
     """Returns the most nearly cubic shape with `machine_count` machines."""
 
@@ -64,17 +75,12 @@ def start_shared_cluster(
         fcntl.flock(marker, fcntl.LOCK_EX)
         if os.fstat(marker.fileno()).st_size > 0:
             return
-        placement = state_dir.with_suffix(".json")
-        # The `up` of a process that has died here may still run, and read the file.
-        new_placement = state_dir.with_suffix(".new")
-        new_placement.write_text(json.dumps({"physical_to_logical_map": [placement_row]}))
-        new_placement.replace(placement)
         run_program(
             "up",
             lock_path=state_dir.with_suffix(".starting"),
             state_dir=state_dir,
             torus="x".join(map(str, _factor_torus(machine_count))),
-            placement=placement,
+            placement=write_placement(state_dir.with_suffix(".json"), [placement_row]),
             expert_mode="client",
             link_rate="unlimited",
             **flags,

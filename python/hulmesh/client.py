@@ -27,6 +27,7 @@ from hulmesh._interpreter_exit import is_failure as is_failure
 from hulmesh._interpreter_exit import register_client, unregister_client
 from hulmesh._iterations import INDEX_LIMIT, Iteration
 from hulmesh._job import BackwardState
+from hulmesh._placement import describe_replicas
 from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
 from hulmesh.errors import (
     Error,
@@ -507,13 +508,8 @@ class Client:
             pin = connect(self._state_dir, self.ranks, fixed_placement=True, timeout=self._timeout)
             cleanup.enter_context(pin)
             placement = self.get_placement()
-            for row in placement:
-                counts = np.bincount([expert for expert in row if expert >= 0])
-                if counts.max() > 1:
-                    raise Error(
-                        f"expert {counts.argmax()} has {counts.max()} replicas, whose gradients "
-                        "would differ; train with a placement without replicas"
-                    )
+            if replica_error := describe_replicas(placement):
+                raise Error(replica_error)
             cleanup.pop_all()
         self._placement_pin, self._trained_placement = pin, placement
 

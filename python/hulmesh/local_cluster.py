@@ -1,6 +1,5 @@
 """Starts and stops a cluster on this host."""
 
-import json
 import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -8,7 +7,13 @@ from typing import Any, Self
 
 import numpy as np
 
-from hulmesh._cluster_directory import PROGRAM_PATH, ClusterDirectory, run_program
+from hulmesh._cluster_directory import (
+    PROGRAM_PATH,
+    ClusterDirectory,
+    read_status,
+    run_program,
+    write_placement,
+)
 from hulmesh.client import Client, connect
 
 __all__ = ["PROGRAM_PATH", "LocalCluster"]
@@ -37,8 +42,7 @@ class LocalCluster:
         try:
             if placement is not None and not isinstance(placement, str | os.PathLike):
                 rows = np.atleast_2d(np.asarray(placement)).tolist()
-                placement = self._directory.path / "placement.json"
-                placement.write_text(json.dumps({"physical_to_logical_map": rows}))
+                placement = write_placement(self._directory.path / "placement.json", rows)
             if torus is None:
                 torus = "2x2x2" if flags.get("topology") is None else None
             elif not isinstance(torus, str):
@@ -64,7 +68,7 @@ class LocalCluster:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the output of `hulmesh status --json`."""
-        return json.loads(run_program("status", state_dir=self.state_dir, json=True))
+        return read_status(self.state_dir)
 
     def inject_fault(self, kind: str, **flags: object) -> None:
         """Runs `hulmesh fault`, as in `inject_fault("kill", machine=3)`. Needs `allow_faults`."""

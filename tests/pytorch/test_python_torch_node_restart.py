@@ -13,12 +13,13 @@ from transformers_support import (
 )
 
 
-@pytest.mark.parametrize("layer", [0, 2])
-def test_pass_outlasts_a_restart_during_a_layer(layer):
+@pytest.mark.parametrize(("layer", "durable"), [(0, True), (2, True), (1, False)])
+def test_pass_outlasts_a_restart_during_a_layer(layer, durable):
     with start_model_cluster(3, make_row(range(EXPERT_COUNT), [], [])) as cluster:
-        model = parallelize_rank(create_model(), cluster, 0, rank_count=1)
+        model = parallelize_rank(create_model(), cluster, 0, rank_count=1, durable=durable)
         with model.expert_parallelism:
             expected = compute_logits(model)
+            assert (cluster.get_status()["token_count"] > 0) == durable
 
             def restart_node(*arguments):
                 hook.remove()

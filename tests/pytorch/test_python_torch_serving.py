@@ -1,6 +1,7 @@
 """A process of a parallelized model serves until the others have finished or died."""
 
 import contextlib
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -221,6 +222,7 @@ parallelism = hulmesh.transformers.parallelize(model).expert_parallelism
 close_model = parallelism.close
 parallelism.close = lambda wait: (print(wait), close_model(wait))
 """
+NEEDS_MONITORING = pytest.mark.xfail(not hasattr(sys, "monitoring"), strict=True, reason="CN84")
 
 
 @pytest.mark.parametrize(
@@ -230,9 +232,8 @@ parallelism.close = lambda wait: (print(wait), close_model(wait))
         ("(lambda: sys.exit(1))()", False),
         ("sys.exit(0)", True),
         ("with contextlib.suppress(SystemExit): sys.exit(1)\nraise SystemExit(0)", True),
-        pytest.param(
-            "raise SystemExit(1)", False, marks=pytest.mark.xfail(strict=True, reason="CN84")
-        ),
+        pytest.param("raise SystemExit(1)", False, marks=NEEDS_MONITORING),
+        pytest.param("try: exit(1)\nfinally: os.getpid()", False, marks=NEEDS_MONITORING),
     ],
 )
 def test_process_serves_at_its_exit_unless_it_has_an_error_code(statement, keeps_serving):

@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import functools
-import json
 import os
 import secrets
 import struct
@@ -11,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from hulmesh._cluster_directory import run_program, start_shared_cluster
+from hulmesh._cluster_directory import read_status, start_shared_cluster
 from hulmesh._rank_group import RankGroup
 from hulmesh.client import Client, connect
 from hulmesh.errors import Error, FailureReason, InvalidArgument, RankLost, StepFailed
@@ -190,7 +189,7 @@ class AutomaticClusters:
         """Raises if this rank's machine is dead, since a wait would block the other clusters."""
         rank = self._ranks.rank
         try:
-            status = json.loads(run_program("status", state_dir=state_dir, json=True))
+            status = read_status(state_dir)
         except Error:
             return  # `connect` waits for the cluster to serve.
         if rank in status["dead_machines"]:

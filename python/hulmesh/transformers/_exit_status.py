@@ -1,6 +1,7 @@
 """Tells an exit handler whether its process fails.
 
-Python gives a handler no access to the exit code, so this module wraps `sys.exit`.
+Python gives a handler no access to the exit code, so this module watches a SystemExit leave the
+program. Python 3.11 cannot do that without tracing all code, so there it wraps `sys.exit`.
 """
 
 import functools
@@ -12,6 +13,7 @@ from typing import Any, NoReturn
 
 from hulmesh.client import is_failure
 
+_UNRESERVED_TOOL_IDS = (4, 3)  # Of sys.monitoring.
 _original_exit = sys.exit
 # The callers of the main thread's latest `sys.exit`, if it had an error code, with the offsets of
 # their instructions.
@@ -28,7 +30,26 @@ def _record_exit(status: Any = None, /) -> NoReturn:
     _original_exit(status)
 
 
-sys.exit = _record_exit
+def _record_unwinding(code: object, offset: int, exception: BaseException) -> None:
+    if not isinstance(exception, SystemExit) or not is_failure(exception):
+        return
+    frame = sys._getframe(1)
+    if frame.f_back is None and threading.current_thread() is threading.main_thread():
+        _failing_calls.append((frame, frame.f_lasti))
+
+
+def _watch_exits() -> None:
+    monitoring = getattr(sys, "monitoring", None)
+    for tool_id in _UNRESERVED_TOOL_IDS:
+        if monitoring is not None and monitoring.get_tool(tool_id) is None:
+            monitoring.use_tool_id(tool_id, "hulmesh")
+            monitoring.register_callback(tool_id, monitoring.events.PY_UNWIND, _record_unwinding)
+            monitoring.set_events(tool_id, monitoring.events.PY_UNWIND)
+            return
+    sys.exit = _record_exit
+
+
+_watch_exits()
 
 
 def is_process_failing() -> bool:

@@ -16,6 +16,7 @@ from hulmesh._arguments import convert_integer
 from hulmesh._arrays import reject_tangent
 from hulmesh._gradients import record_missing_gradient
 from hulmesh._iterations import INDEX_LIMIT
+from hulmesh._placement import describe_replicas, list_rank_experts, read_slot_arrays
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client, is_failure
 from hulmesh.errors import Error, InvalidArgument
@@ -26,13 +27,11 @@ from hulmesh.transformers._processes import (
     TRAINING_SUFFIX,
     PeerProcesses,
     connect_with_retries,
-    list_rank_experts,
     read_rank_experts,
-    read_slot_arrays,
 )
 from hulmesh.transformers._serving import VERSION_HINT, ServingState, repeat_after_restart
 from hulmesh.transformers._stale_optimizers import find_parameter_optimizers, guard_steps
-from hulmesh.transformers._training import TrainingState, describe_replicas
+from hulmesh.transformers._training import TrainingState
 from hulmesh.transformers._weights import find_experts_modules
 from hulmesh.transformers._wrappers import (
     check_adapters,
@@ -163,7 +162,7 @@ class ExpertParallelism:
             self.lockstep = lockstep
 
     def _connect(
-        self, state_dir: Path, rank: int, size: int, launch_id: str, is_movable: bool
+        self, state_dir: Path, rank: int, size: int, launch_id: str, is_movable: bool, durable: bool
     ) -> None:
         self._state_dir, self._rank, self._size = state_dir, rank, size
         experts, model_id = self._experts, self._experts.weights.version.base_id
@@ -180,6 +179,7 @@ class ExpertParallelism:
                 drop_fn=experts.drop_experts if is_movable else None,
                 fixed_placement=not is_movable,
                 device=self.model.device,
+                durable=durable,
             )
             undo.callback(worker.close, wait=False)
             group = self._connect_rank(world=range(size), group_name=job_id, model_id=job_id)
@@ -282,7 +282,8 @@ class ExpertParallelism:
             if isinstance(state, TrainingState):
                 step = state.submit_layer(layer, (rows, ids, weights))
             else:
-                step = state.submit_layer(layer, (rows, ids, weights), self.lockstep)
+                # The client reads float32 weights in place.
+                step = state.submit_layer(layer, (rows, ids, weights.float()), self.lockstep)
             if layer == len(self._module_names) - 1:
                 step.done()  # Ends the delay of the commit, which then overlaps with the head.
             return step.get_outputs()[self._rank].output

@@ -6,7 +6,6 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
-import torch
 
 from hulmesh._client_gradients import run_experts
 from hulmesh.client import Client
@@ -63,15 +62,6 @@ def submit_layer(
         handle.cancel()  # The traceback would keep the step open.
         raise
     return client.submit_combine({rank: terms}, handle)
-
-
-def make_empty_batch(client: Client) -> tuple[torch.Tensor, ...]:
-    settings = client.settings
-    return (
-        torch.empty(0, settings.hidden_size, dtype=torch.bfloat16, device="cpu"),
-        torch.empty(0, settings.top_k, dtype=torch.int64, device="cpu"),
-        torch.empty(0, settings.top_k, dtype=torch.float32, device="cpu"),
-    )
 
 
 def _make_batch(client: Client, experts: Sequence[int]) -> tuple[Any, Any, Any]:

@@ -1,7 +1,6 @@
 """Waits for the other processes of a parallelized model, at its start and at its end."""
 
 import contextlib
-import json
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,7 +8,8 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from hulmesh._cluster_directory import run_program
+from hulmesh._cluster_directory import read_status
+from hulmesh._placement import list_rank_experts, read_slot_arrays
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
     ClientRejected,
@@ -61,18 +61,9 @@ def call_with_retries(function: Callable[[], _Result], timeout: float) -> _Resul
         time.sleep(_RETURN_POLL_SECONDS)
 
 
-def read_slot_arrays(client: Client) -> list[Any]:
-    """Returns an array [machines, slots] for each row of the placement."""
-    return [np.reshape(row, (client.settings.machine_count, -1)) for row in client.get_placement()]
-
-
 def read_rank_experts(client: Client, rank: int, timeout: float) -> list[list[int]]:
     """Returns one list for each row of the placement. Outlasts an outage of `timeout` seconds."""
     return list_rank_experts(call_with_retries(lambda: read_slot_arrays(client), timeout), rank)
-
-
-def list_rank_experts(slot_arrays: list[Any], rank: int) -> list[list[int]]:
-    return [slots[rank][slots[rank] >= 0].tolist() for slots in slot_arrays]
 
 
 class PeerProcesses:
@@ -164,17 +155,11 @@ class PeerProcesses:
     def _hosts_all_experts(self, status: dict[str, Any]) -> bool:
         """Returns whether each expert has an available worker on one of the job's ranks."""
         ranks = set(self._world) - {*status["absent_workers"], *status["dead_machines"]}
-        with (
-            contextlib.suppress(Unavailable),
-            connect(self._state_dir, timeout=self._timeout) as observer,
-        ):
-            shape = (observer.settings.machine_count, -1)
-            experts = np.arange(observer.settings.expert_count)
-            return all(
-                np.isin(experts, np.reshape(row, shape)[sorted(ranks & set(range(shape[0])))]).all()
-                for row in observer.get_placement()
-            )
-        return False
+        rows = self._try_read_slots()
+        return rows is not None and all(
+            np.isin(row[row >= 0], row[[each in ranks for each in range(len(row))]]).all()
+            for row in rows
+        )
 
     def _wait_for_step(self, step: PendingStep) -> bool:
         """Returns whether `step` has ended before the status is due for a check."""
@@ -243,6 +228,6 @@ class PeerProcesses:
     def _try_read_status(self) -> dict[str, Any] | None:
         """Returns None while the cluster does not serve."""
         try:
-            return json.loads(run_program("status", state_dir=self._state_dir, json=True))
+            return read_status(self._state_dir)
         except Error:
             return None

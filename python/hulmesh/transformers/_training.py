@@ -8,16 +8,15 @@ import enum
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 
+from hulmesh._client_gradients import make_empty_batch
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
 from hulmesh.errors import Error, StepFailed
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._group_steps import (
     append_hint,
-    make_empty_batch,
     make_label,
     reduce_maximum,
     submit_layer,
@@ -51,17 +50,6 @@ class _Vote(NamedTuple):
     is_not_training: int
     has_trainable_experts: int = 0
     recorded_layer_count: int = 0  # The upper MoE layers that the backward pass must reach.
-
-
-def describe_replicas(slot_arrays: list[Any]) -> str | None:
-    """Returns why the placement of `slot_arrays` permits no gradients, or None."""
-    for slots in slot_arrays:
-        if (counts := np.bincount(slots[slots >= 0])).max() > 1:
-            return (
-                f"expert {counts.argmax()} has {counts.max()} replicas, whose gradients would "
-                "differ; train with a placement without replicas"
-            )
-    return None
 
 
 class TrainingState:

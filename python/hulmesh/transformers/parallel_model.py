@@ -98,6 +98,7 @@ def parallelize(
     group: Any = None,
     replicas: int = 1,
     lockstep: bool = False,
+    durable: bool = True,
     model_id: str | None = None,
     timeout: float = 600,
 ) -> Any:
@@ -126,6 +127,8 @@ def parallelize(
         lockstep: Runs each expert once a layer, for the tokens of all processes, which saves CPU
             time (journal/whole-models.md). Off by default, since all processes must then run the
             same number of forward passes, and the death of one refuses tokens in that layer.
+        durable: If False, the steps of independent passes store no result and need no commit, as
+            in `connect`. Collective passes and calls stay durable.
         model_id: Identifies the experts' weights; by default a hash of all of them. Processes of a
             process group that read the same files divide that work, and any other reads them all.
         timeout: Seconds for the other processes to load their experts, for each layer, and for an
@@ -181,7 +184,7 @@ def parallelize(
             keys = experts.list_keys(own_experts)
             check_equal_experts(ModelWeights(layers, dtypes), source, keys)
         is_movable = checkpoint is not None
-        parallelism._connect(Path(state_dir).absolute(), rank, size, launch_id, is_movable)
+        parallelism._connect(Path(state_dir).absolute(), rank, size, launch_id, is_movable, durable)
         undo.pop_all()
     if dtype is not None and layers:  # A failed call must not have rounded the model.
         model.to(dtype)

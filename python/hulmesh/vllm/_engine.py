@@ -7,7 +7,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 from vllm.logger import init_logger
 from vllm.model_executor.layers.fused_moe.routed_experts import RoutedExperts
@@ -17,6 +16,7 @@ from vllm.utils.import_utils import resolve_obj_by_qualname
 
 from hulmesh._arguments import Batches
 from hulmesh._model_cluster import check_settings, start_model_cluster
+from hulmesh._placement import list_rank_experts, read_slot_arrays
 from hulmesh.client import Client, connect
 from hulmesh.errors import ClientRejected, Error, ExpertFailed, InvalidArgument
 from hulmesh.results import StepResult
@@ -109,11 +109,10 @@ class Engine:
             start_model_cluster(Path(state_dir), **flags, **self._options.new_cluster)
         with connect(state_dir) as observer:
             check_settings(observer.settings, flags)
-            machine_count, placement = observer.settings.machine_count, observer.get_placement()
+            machine_count, placement = observer.settings.machine_count, read_slot_arrays(observer)
         if type(rank) is not int or not 0 <= rank < machine_count:
             raise InvalidArgument(f"rank={rank!r} is outside [0, {machine_count} machines)")
-        slots = (np.reshape(row, (machine_count, -1))[rank] for row in placement)
-        return [each[each >= 0].tolist() for each in slots]
+        return list_rank_experts(placement, rank)
 
     def _wrap_kernel_method(self, method: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(method)
