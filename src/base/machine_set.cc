@@ -18,7 +18,7 @@ MachineSet MachineSet::MakeFull(int machine_count) {
 }
 
 void MachineSet::Insert(MachineId machine) {
-  words_.resize(std::max(words_.size(), machine / kWordBits + 1));
+  if (machine / kWordBits >= words_.size()) words_.resize(machine / kWordBits + 1);
   words_[machine / kWordBits] |= 1ULL << (machine % kWordBits);
 }
 
@@ -41,6 +41,7 @@ bool MachineSet::IsSubsetOf(const MachineSet& other) const {
 
 std::vector<MachineId> MachineSet::ToVector() const {
   std::vector<MachineId> machines;
+  machines.reserve(GetCount());
   for (std::size_t index = 0; index < words_.size(); ++index) {
     for (std::uint64_t word = words_[index]; word != 0; word &= word - 1) {
       machines.push_back(index * kWordBits + std::countr_zero(word));

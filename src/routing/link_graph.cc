@@ -75,10 +75,13 @@ std::vector<LinkGraph::LinkGroup> LinkGraph::BuildSweep(bool is_ascending) const
       std::ranges::fill(std::span(groups.back().links).subspan(first), link);
     }
   }
-  std::ranges::stable_sort(groups, {},
-                           [&](const LinkGroup& group) { return depths[group.sender]; });
-  groups.shrink_to_fit();
-  return groups;
+  // A stable counting sort by depth.
+  std::vector<int> offsets(std::ranges::max(depths) + 2);
+  for (const LinkGroup& group : groups) ++offsets[depths[group.sender] + 1];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<LinkGroup> sorted_groups(groups.size());
+  for (const LinkGroup& group : groups) sorted_groups[offsets[depths[group.sender]]++] = group;
+  return sorted_groups;
 }
 
 std::vector<LinkId> LinkGraph::BuildSpanningTree() const {

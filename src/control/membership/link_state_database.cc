@@ -1,5 +1,6 @@
 #include "control/membership/link_state_database.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/hash.h"
@@ -250,19 +251,25 @@ std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& m
 }
 
 std::vector<LinkLoss> LinkStateDatabase::ListLosses() const {
-  std::vector<Epoch> epochs;  // Per LinkId, once there is a loss.
-  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
-    const std::vector<Epoch>& port_epochs = GetDetails(machine).loss_epochs;
-    if (port_epochs.empty()) continue;
-    epochs.resize(topology_.GetLinkIdCount());
-    std::ranges::copy(port_epochs, epochs.begin() + MakeLinkId(machine, 0));
-  }
   std::vector<LinkLoss> losses;
-  for (LinkId link = 0; link < epochs.size(); ++link) {
-    if (!topology_.HasLink(link)) continue;
-    const Epoch epoch = std::max(epochs[link], epochs[topology_.GetReverseLink(link)]);
-    if (epoch != 0) losses.push_back({link, epoch});
+  std::vector<LinkLoss> unreported_losses;  // Only the other end has any.
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const std::vector<Epoch>& epochs = GetDetails(machine).loss_epochs;
+    for (std::size_t port = 0; port < epochs.size(); ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (!topology_.HasLink(link)) continue;
+      const Endpoint end = topology_.GetEndpoint(link);
+      const std::vector<Epoch>& end_epochs = GetDetails(end.machine).loss_epochs;
+      const Epoch epoch = std::max(epochs[port], end_epochs.empty() ? 0 : end_epochs[end.port]);
+      if (epoch == 0) continue;
+      losses.push_back({link, epoch});
+      if (end_epochs.empty()) unreported_losses.push_back({topology_.GetReverseLink(link), epoch});
+    }
   }
+  std::ranges::sort(unreported_losses, {}, &LinkLoss::link);
+  const auto middle =
+      losses.insert(losses.end(), unreported_losses.begin(), unreported_losses.end());
+  std::ranges::inplace_merge(losses, middle, {}, &LinkLoss::link);
   return losses;
 }
 
@@ -288,14 +295,15 @@ bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::
 template <typename Predicate>
 MachineSet LinkStateDatabase::SearchComponent(MachineId start, Predicate is_usable) const {
   std::vector<MachineId> machines{start};
-  std::vector<bool> is_reached(states_.size());
-  is_reached[start] = true;
+  machines.reserve(states_.size());
+  std::vector<std::uint8_t> is_reached(states_.size());
+  is_reached[start] = 1;
   for (std::size_t index = 0; index < machines.size(); ++index) {
-    for (int port = 0; port < kPortCount; ++port) {
-      const LinkId link = MakeLinkId(machines[index], port);
+    for (unsigned ports = live_ports_[machines[index]]; ports != 0; ports &= ports - 1) {
+      const LinkId link = MakeLinkId(machines[index], std::countr_zero(ports));
       const MachineId neighbor = topology_.GetEndpoint(link).machine;
-      if (!IsLive(link) || is_reached[neighbor] || !is_usable(link)) continue;
-      is_reached[neighbor] = true;
+      if (is_reached[neighbor] != 0 || !is_usable(link)) continue;
+      is_reached[neighbor] = 1;
       machines.push_back(neighbor);
     }
   }
@@ -365,13 +373,18 @@ std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet&
 }
 
 NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
+  constexpr unsigned kAllPorts = (1U << kPortCount) - 1;
   NetworkView view{.members = record.GetMembers(), .drained = record.drained};
   std::vector<float> capacities(topology_.GetLinkIdCount());
-  for (LinkId link = 0; link < capacities.size(); ++link) {
-    if (!record.IsLive(link)) continue;
-    capacities[link] = GetCapacity(link);
-    if (((GetDetails(GetSender(link)).unresponsive_ports >> GetPort(link)) & 1U) != 0)
-      view.unresponsive_links.push_back(link);
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const LinkState& state = GetDetails(machine);
+    for (unsigned ports = record.machines[machine].live_ports & kAllPorts; ports != 0;
+         ports &= ports - 1) {
+      const Port port = std::countr_zero(ports);
+      capacities[MakeLinkId(machine, port)] = state.GetUsableCapacity(port);
+      if (((state.unresponsive_ports >> port) & 1U) != 0)
+        view.unresponsive_links.push_back(MakeLinkId(machine, port));
+    }
   }
   view.link_capacities = std::move(capacities);
   return view;

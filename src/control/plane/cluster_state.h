@@ -57,7 +57,7 @@ struct ClusterState {
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   MachineSet unresponsive_workers;
   SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
-  std::vector<LinkLoss> link_losses;
+  SharedVector<LinkLoss> link_losses;
 
   // The latest epoch, and this machine's position in its spanning tree.
   ClusterId cluster_id = 0;

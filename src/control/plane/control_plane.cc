@@ -280,7 +280,7 @@ void ControlPlane::UpdateView() {
   MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);
   MachineSet unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(view.members);
   SharedVector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
-  std::vector<LinkLoss> link_losses = state_.link_states.ListLosses();
+  SharedVector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && view.unresponsive_links == state_.view.unresponsive_links &&
       absent_workers == state_.absent_workers && busy_workers == state_.busy_workers &&

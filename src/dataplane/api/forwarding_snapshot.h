@@ -59,7 +59,7 @@ struct HostSnapshot {
 
 // What the link states say about the tokens in flight.
 struct LinkSnapshot {
-  std::vector<LinkLoss> losses;  // Ascending by link, and equal for both directions.
+  SharedVector<LinkLoss> losses;  // Ascending by link, and equal for both directions.
   // These three only steer tokens, and never refuse one.
   std::vector<LinkId> unresponsive_links;  // Ascending, with both directions.
   MachineSet suspects;  // Other machines that have not answered a neighbor in time.

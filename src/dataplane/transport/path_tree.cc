@@ -12,22 +12,33 @@ PathTree::PathTree(const Topology& topology, std::span<const std::uint8_t> link_
       origin_(origin),
       parent_ports_(topology.GetMachineCount(), kPortCount),
       distances_(topology.GetMachineCount(), std::numeric_limits<int>::max()) {
+  // Dijkstra's algorithm. Nearly all links cost 1, and their candidates ascend without a heap.
   using Candidate = std::pair<int, MachineId>;
-  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> heap;
+  std::vector<Candidate> queue{{0, origin}};
+  queue.reserve(distances_.size());
+  std::vector<Candidate> parents(distances_.size());  // The least among equal paths.
   distances_[origin] = 0;
-  candidates.emplace(0, origin);
-  while (!candidates.empty()) {
-    const auto [distance, machine] = candidates.top();
-    candidates.pop();
+  for (std::size_t head = 0; head < queue.size() || !heap.empty();) {
+    const bool uses_heap = head == queue.size() || (!heap.empty() && heap.top() < queue[head]);
+    const Candidate candidate = uses_heap ? heap.top() : queue[head++];
+    if (uses_heap) heap.pop();
+    const auto [distance, machine] = candidate;
     if (distance > distances_[machine]) continue;
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
       if (link_costs[link] == 0) continue;
       const Endpoint next = topology.GetEndpoint(link);
-      if (distance + link_costs[link] >= distances_[next.machine]) continue;
-      distances_[next.machine] = distance + link_costs[link];
+      const int next_distance = distance + link_costs[link];
+      if (next_distance < distances_[next.machine]) {
+        distances_[next.machine] = next_distance;
+        const Candidate successor{next_distance, next.machine};
+        link_costs[link] == 1 ? queue.push_back(successor) : heap.push(successor);
+      } else if (next_distance > distances_[next.machine] || candidate >= parents[next.machine]) {
+        continue;
+      }
+      parents[next.machine] = candidate;
       parent_ports_[next.machine] = next.port;
-      candidates.emplace(distances_[next.machine], next.machine);
     }
   }
 }
@@ -57,9 +68,10 @@ std::vector<Port> PathTree::GetChildPorts(MachineId machine) const {
 MachineSet PathTree::GetSubtree(MachineId machine) const {
   std::vector<MachineId> machines{machine};
   for (std::size_t index = 0; index < machines.size(); ++index) {
-    const MachineId parent = machines[index];
-    for (const Port port : GetChildPorts(parent)) {
-      machines.push_back(topology_->GetEndpoint(MakeLinkId(parent, port)).machine);
+    for (int port = 0; port < kPortCount; ++port) {
+      const Endpoint next = topology_->GetEndpoint(MakeLinkId(machines[index], port));
+      if (next.machine != kNoMachine && parent_ports_[next.machine] == next.port)
+        machines.push_back(next.machine);
     }
   }
   return MachineSet(machines);
@@ -69,10 +81,19 @@ std::vector<std::uint8_t> GetControlLinkCosts(const Topology& topology, const Ep
   constexpr std::uint8_t kSlowLinkCost = 64;
   constexpr std::uint8_t kDrainedCost = 16;
   std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
-  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    if (!record.IsLive(link)) continue;
-    costs[link] = record.IsSlow(link) ? kSlowLinkCost : 1;
-    if (record.drained.Contains(topology.GetEndpoint(link).machine)) costs[link] += kDrainedCost;
+  for (MachineId machine = 0; machine < record.machines.size(); ++machine) {
+    const MemberRecord member = record.machines[machine];
+    for (unsigned port = 0; port < kPortCount; ++port) {
+      if (((member.live_ports >> port) & 1U) != 0)
+        costs[MakeLinkId(machine, port)] =
+            ((member.slow_ports >> port) & 1U) != 0 ? kSlowLinkCost : 1;
+    }
+  }
+  for (const MachineId machine : record.drained.ToVector()) {
+    for (Port port = 0; port < kPortCount && machine < record.machines.size(); ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (record.IsLive(link)) costs[topology.GetReverseLink(link)] += kDrainedCost;
+    }
   }
   return costs;
 }
