@@ -93,6 +93,21 @@ Simulator, the setup of `hedging_test.cc`. Each of 57 machines is paused in turn
 
 With scheduling delays of up to 0.1, 5 and 30 ms and no stall, all four send the same bytes.
 
+## Silent faults in long steps
+
+A step whose links need 100 ms or more has no hedges, so it waits for the detection of a silent fault. Two changed lines showed what hedges would gain there: each link within a host is suspected after 320 ms, as the root's are, and long steps hedge too.
+
+Simulator, 6x6x6 at 10 Mbit/s with 128 tokens and two replicas. A healthy step takes 1.11 s.
+
+| Fault | Now, s | Prototype, s |
+|---|---|---|
+| A link is cut during the dispatch | 1.26 | 1.27 |
+| During the combine | 1.52 | 1.19 |
+| A rank is paused during the combine | 1.63 | 1.41 |
+
+On 64 real processes at a load of 70 to 170, the case of NW151 had load ratios of up to 1.13 with it and 1.08 without, in 24 steps each. That is too little evidence for a change that can break P5, so it was not adopted.
+It would also make the epoch of a kill wait for any pause of over 320 ms elsewhere. A long step should hedge only around links that miss their heartbeats, which needs a further field in the shards' snapshots.
+
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.

@@ -141,10 +141,10 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
     duration = kUntilEnd;
   }
   static constexpr std::array kNames{
-      "kill",      "pause",           "isolate",     "failing disk",     "full disk",
-      "slow disk", "cut link",        "reset link",  "slow link",        "stall link",
-      "flap link", "corrupt frame",   "etcd errors", "etcd outage",      "etcd unreachable",
-      "partition", "restart cluster", "no memory",   "corrupt live disk"};
+      "kill",      "pause",           "isolate",     "failing disk", "full disk",
+      "slow disk", "cut link",        "reset link",  "slow link",    "stall link",
+      "flap link", "corrupt frame",   "etcd errors", "etcd outage",  "etcd unreachable",
+      "partition", "restart cluster", "fault loop",  "no memory",    "corrupt live disk"};
   scheduler_.Trace("FAULT {} at machine {} for {} ms", kNames[static_cast<int>(kind)], machine,
                    duration / 1ms);
   if (kind >= Kind::kCutLink && kind <= Kind::kCorruptFrame) {
@@ -201,6 +201,15 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     ScheduleFault(duration, [this, machine] { cluster_.machines_without_memory.Erase(machine); });
   } else if (kind == Kind::kRestartCluster) {
     RestartCluster();
+  } else if (kind == Kind::kFaultLoop) {
+    const auto repeated_kind =
+        scheduler_.DrawChoice<Kind>({Kind::kKill, Kind::kKill, Kind::kPause});
+    const Duration period = repeated_kind == Kind::kPause ? 1s : duration / 4;
+    for (int index = 0; index < 8; ++index) {
+      ScheduleFault(index * period, [=, this] {
+        InjectMachineFault(repeated_kind, machine, period - scheduler_.DrawDuration(period / 2));
+      });
+    }
   } else if (kind == Kind::kCorruptLiveDisk) {
     if (!TakeDiskLoss()) return;
     has_corrupt_disk_ = true;

@@ -51,6 +51,7 @@ class RandomFaults {
     // The kinds from here on affect several machines, or fail steps.
     kPartition,
     kRestartCluster,
+    kFaultLoop,
     kNoMemory,
     kCorruptLiveDisk,
   };

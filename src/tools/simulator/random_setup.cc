@@ -60,7 +60,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
   if (scheduler.DrawBool(0.3)) {
     // Each batch of several tokens starts before its last rows, as a large one does.
     options.min_overlapped_bytes = options.rows_message_bytes = 0;
-    options.max_rows_delay = scheduler.DrawLogUniform(100us, 50ms);
+    options.max_rows_delay = scheduler.DrawLogUniform(100us, 15ms);
   }
   if (focus == Focus::kStorage || scheduler.DrawBool(0.5)) {
     options.log_limits = kSmallLogLimits;

@@ -208,7 +208,15 @@ void SimulatedClient::SendMessage(std::size_t connection, Bytes message) {
   if (!state.socket) return;
   state.has_sent = true;
   RecordWait(message);
-  cluster_.SendToNode(*state.socket, std::move(message));
+  state.unsent_messages.push_back(std::move(message));
+  SendDueMessages(connection);
+}
+
+void SimulatedClient::SendDueMessages(std::size_t connection) {
+  Connection& state = connections_[connection];
+  for (auto& messages = state.unsent_messages; !messages.empty() && !messages.front().empty();
+       messages.pop_front())
+    cluster_.SendToNode(*state.socket, std::move(messages.front()));
 }
 
 void SimulatedClient::SendHeartbeat(std::size_t connection) {
@@ -243,9 +251,14 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
     const std::size_t size = std::min(rows.size(), message_bytes);
     SendMessage(rank_index, EncodeClientMessage(TokenRows{submit.index, rows.first(size)}));
     rows = rows.subspan(size);
-    if (rows.empty() || !connections_[rank_index].socket) break;
-    connections_[rank_index].socket->to_node.ReserveArrivalTime(
-        scheduler_.GetTime() + scheduler_.DrawDuration(simulation.max_rows_delay));
+    if (rows.empty() || simulation.max_rows_delay == Duration{} || !connections_[rank_index].socket)
+      continue;
+    connections_[rank_index].unsent_messages.emplace_back();
+    StartConnectionTimer(rank_index, scheduler_.DrawDuration(simulation.max_rows_delay),
+                         [this, rank_index] {
+                           connections_[rank_index].unsent_messages.pop_front();
+                           SendDueMessages(rank_index);
+                         });
   }
   if (data.expected_row_count > 0) return;
   AddInput([this, call, rank_index] {

@@ -77,6 +77,7 @@ class SimulatedClient final : private SessionHost {
     bool has_sent = false;
     std::map<CallIndex, SimulatedCallPointer> calls;
     std::vector<Bytes> expert_requests;  // Those that wait for their ExpertBatchEnd.
+    std::deque<Bytes> unsent_messages;   // An empty one stands for a delay between rows.
   };
 
   struct Wait {
@@ -99,6 +100,7 @@ class SimulatedClient final : private SessionHost {
   // Like StartTimer, but only if the connection's present socket is still open then.
   void StartConnectionTimer(std::size_t connection, Duration delay, Scheduler::Action action);
   void WakeAt(Time time);
+  void SendDueMessages(std::size_t connection);
   void RunRound();
   void FinishModelChange();
   void HandleMessage(std::size_t connection, const ClientMessageView& message);
