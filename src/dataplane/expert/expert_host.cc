@@ -152,25 +152,24 @@ UnavailableReason ExpertHost::SelectUnconfirmedReason(const StepTag& tag) {
 void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
   const ClusterConfig& config = context_.config;
   const StepTag& tag = work.relay->GetTag();
-  thread_local Bytes terms;
-  terms.resize(std::max(terms.size(), work.slots.size() * config.GetResultRowBytes()));
-  std::uint8_t* term = terms.data();
   const RowSummary row = SummarizeRow(tag.dtype, work.row.data(), config.hidden_size);
-  for (const SlotAssignment& slot : work.slots) {
+  const auto compute_term = [&](const SlotAssignment& slot, std::uint8_t* term) {
     ComputeBuiltinTerm(tag.layer, slot.expert, slot.weight, row, config.hidden_size, term);
-    term += config.GetResultRowBytes();
-  }
+  };
   if (config.expert_row_time == Duration{}) {
-    work.relay->AddTerms(work.handle, GetSlotMask(work.slots), {terms.data(), term});
-    return;
+    for (const SlotAssignment& slot : work.slots)
+      compute_term(slot, work.relay->AllocateTerm(work.handle));
+    return work.relay->AddAllocatedTerms(work.handle, GetSlotMask(work.slots));
   }
+  Bytes terms(work.slots.size() * config.GetResultRowBytes());
+  for (std::size_t index = 0; index < work.slots.size(); ++index)
+    compute_term(work.slots[index], &terms[index * config.GetResultRowBytes()]);
   // The emulated device computes one row at a time, and uses no CPU. The shards share it equally.
   const Time start_time =
       std::max(context_.now, delayed_terms_.empty() ? Time{} : delayed_terms_.back().ready_time);
   delayed_terms_.push_back(
       {start_time + std::ssize(work.slots) * config.expert_row_time * context_.sharing_count,
-       first_request_id_ + requests_.size(),
-       {terms.data(), term}});
+       first_request_id_ + requests_.size(), std::move(terms)});
   OpenRequest(work);
 }
 

@@ -260,14 +260,11 @@ void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
   for (std::size_t index = 0; index < count; ++index) {
     sums[index] = {terms.subspan(index * row_bytes, row_bytes), true};
   }
-  // A term that is added here is never encoded.
-  const Entry& entry = GetEntry(handle);
-  if (config_.CompressesLinkRows() && count == 1 && slots == entry.slots &&
-      entry.parent_port != kLocalPort) {
-    thread_local Bytes buffer;
-    sums[0].bytes = EncodeRow(DispatchDtype::kBf16, config_.hidden_size, terms, buffer);
-  }
   AddAnswer(handle, slots, {}, {sums.data(), count});
+}
+
+std::uint8_t* Relay::AllocateTerm(std::uint32_t handle) {
+  return GetEntry(handle).held_sums.AllocateSum(config_.GetResultRowBytes(), true);
 }
 
 void Relay::AddUnavailableSlots(std::uint32_t handle, SlotMask slots, SlotMask failed_slots,
@@ -286,9 +283,9 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
   entry.missing_slots &= ~slots;
   if (!unavailable.empty()) {
     entry.has_unavailable_slots = true;
-    entry.held_sums.Clear();
     std::ranges::copy(unavailable, std::back_inserter(unavailable_slots_[handle]));
   }
+  if (entry.has_unavailable_slots) entry.held_sums.Clear();
   if (entry.missing_slots != 0) {
     if (entry.has_unavailable_slots) return;
     for (const PartialSumView& sum : sums) entry.held_sums.Add(sum);
@@ -322,11 +319,14 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
 }
 
 void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
+  thread_local Bytes buffer;
   PartialSumView sum = sums[0];
   if (sums.size() > 1) {
-    thread_local Bytes merged;
-    merged.resize(GetMaxPartialSumBytes(config_.hidden_size));
-    sum = {{merged.data(), MergePartialSums(sums, config_.hidden_size, merged.data())}, false};
+    buffer.resize(GetMaxPartialSumBytes(config_.hidden_size));
+    sum = {{buffer.data(), MergePartialSums(sums, config_.hidden_size, buffer.data())}, false};
+  } else if (sum.is_single_term && sum.bytes.size() == config_.GetResultRowBytes() &&
+             config_.CompressesLinkRows()) {
+    sum.bytes = EncodeRow(DispatchDtype::kBf16, config_.hidden_size, sum.bytes, buffer);
   }
   SendToParent(entry, sum.is_single_term ? RecordType::kTerm : RecordType::kPartialSum, entry.slots,
                MakeHashedBytes(sum.bytes));

@@ -87,6 +87,9 @@ class Relay {
   void HandleRecords(Port port, std::span<const ReceivedRecord> records);
   // Answers `slots` with BF16 rows whose sum stands for them: at least one, and at most one a slot.
   void AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms);
+  // The same without a copy: the caller writes a BF16 row for each slot, and then answers them.
+  [[nodiscard]] std::uint8_t* AllocateTerm(std::uint32_t handle);
+  void AddAllocatedTerms(std::uint32_t handle, SlotMask slots) { AddAnswer(handle, slots, {}, {}); }
   // Answers `slots` without terms, because of `failed_slots`, which are some of them.
   void AddUnavailableSlots(std::uint32_t handle, SlotMask slots, SlotMask failed_slots,
                            UnavailableReason reason);

@@ -22,12 +22,11 @@ void SumList::BlockDeleter::operator()(std::uint8_t* block) const {
   GetPool().FreeBlock(block, size);
 }
 
-void SumList::Add(const PartialSumView& sum) {
+std::uint8_t* SumList::AllocateSum(std::uint32_t size, bool is_single_term) {
   if (block_) earlier_sums_ = std::make_unique<SumList>(std::move(*this));
-  const auto size = static_cast<std::uint32_t>(sum.bytes.size());
   block_ = {GetPool().AllocateBlock(size), BlockDeleter{size}};
-  is_single_term_ = sum.is_single_term;
-  CopyBytes(sum.bytes, block_.get());
+  is_single_term_ = is_single_term;
+  return block_.get();
 }
 
 void SumList::AppendTo(std::vector<PartialSumView>& sums) const {

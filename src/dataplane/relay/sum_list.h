@@ -12,7 +12,11 @@ namespace hulmesh {
 // (journal/node-cpu-cost.md). A list must stay on one thread.
 class SumList {
  public:
-  void Add(const PartialSumView& sum);
+  // Returns the uninitialized bytes of a new sum.
+  [[nodiscard]] std::uint8_t* AllocateSum(std::uint32_t size, bool is_single_term);
+  void Add(const PartialSumView& sum) {
+    CopyBytes(sum.bytes, AllocateSum(sum.bytes.size(), sum.is_single_term));
+  }
   // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
   void Clear() { *this = {}; }
