@@ -1,5 +1,7 @@
 #include "base/cache_lines.h"
 
+#include "base/backlog_copy.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "base/cache_lines.cc"
 #include <hwy/foreach_target.h>
@@ -17,6 +19,15 @@ HWY_INLINE void StreamLine(const std::uint8_t* source, std::uint8_t* line) {
   for (std::size_t offset = 0; offset < kCacheLineBytes; offset += hn::Lanes(tag)) {
     hn::Stream(hn::LoadU(tag, source + offset), tag, line + offset);
   }
+}
+
+void CopyNonTemporal(ByteView bytes, std::uint8_t* destination) {
+  std::size_t offset =
+      std::min(bytes.size(), (0 - reinterpret_cast<std::uintptr_t>(destination)) % kCacheLineBytes);
+  CopyBytes(bytes.first(offset), destination);
+  for (; offset + kCacheLineBytes <= bytes.size(); offset += kCacheLineBytes)
+    StreamLine(&bytes[offset], destination + offset);
+  CopyBytes(bytes.subspan(offset), destination + offset);
 }
 
 void WriteNonTemporal(ByteView bytes, std::uint8_t* destination, std::uint8_t* history) {
@@ -46,8 +57,23 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace hulmesh {
+namespace {
 
+// For fewer, the fence and the two partial lines cost more than the stores save.
+constexpr std::size_t kMinNonTemporalBytes = 4 << 10;
+
+}  // namespace
+
+HWY_EXPORT(CopyNonTemporal);
 HWY_EXPORT(WriteNonTemporal);
+
+std::uint8_t* CopyToBacklog(ByteView bytes, std::uint8_t* destination, std::size_t backlog_bytes) {
+  if (backlog_bytes < kCachedBacklogBytes || bytes.size() < kMinNonTemporalBytes)
+    return CopyBytes(bytes, destination);
+  HWY_DYNAMIC_DISPATCH(CopyNonTemporal)(bytes, destination);
+  FinishNonTemporalCopies();
+  return destination + bytes.size();
+}
 
 void NonTemporalWriter::Write(ByteView bytes, std::uint8_t* destination) {
   HWY_DYNAMIC_DISPATCH(WriteNonTemporal)(bytes, destination, history_.data());

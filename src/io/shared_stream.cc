@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/adaptive_mutex.h"
+#include "base/backlog_copy.h"
 #include "base/check.h"
 
 namespace hulmesh {
@@ -181,7 +182,7 @@ std::span<std::uint8_t> SharedStream::GetSpace() {
 std::size_t SharedStream::Write(ByteView bytes) {
   const std::span<std::uint8_t> space = GetSpace();
   const std::size_t byte_count = std::min(bytes.size(), space.size());
-  CopyBytes(bytes.first(byte_count), space.data());
+  CopyToBacklog(bytes.first(byte_count), space.data(), GetBacklogBytes());
   Commit(byte_count);
   return byte_count;
 }

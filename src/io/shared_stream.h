@@ -40,6 +40,8 @@ class SharedStream {
   [[nodiscard]] std::span<std::uint8_t> GetSpace();
   // Appends the first `byte_count` bytes of GetSpace to the output.
   void Commit(std::size_t byte_count) { write_position_ += byte_count; }
+  // Returns how much output there has been since the ring was last empty.
+  [[nodiscard]] std::size_t GetBacklogBytes() const { return write_position_ - start_position_; }
   // Appends as much of `bytes` as fits, and returns that count.
   [[nodiscard]] std::size_t Write(ByteView bytes);
   // A part of the output that any thread may fill, even after the stream's end.

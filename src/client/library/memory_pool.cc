@@ -6,6 +6,9 @@
 #include <bit>
 #include <new>
 
+#include "base/backlog_copy.h"
+#include "base/huge_pages.h"
+
 namespace hulmesh::internal {
 namespace {
 
@@ -47,6 +50,7 @@ MemoryPool::Mapping MemoryPool::TakeMapping(std::size_t byte_count) {
   void* address =
       mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
+  AdviseHugePages({static_cast<std::uint8_t*>(address), byte_count});
   return {address, Unmapper{byte_count}};
 }
 
@@ -69,7 +73,7 @@ void MessageLog::Append(ByteView message, MemoryPool& pool) {
     segments_.emplace_back(static_cast<std::uint8_t*>(storage_.back().get()), 0);
   }
   std::span<std::uint8_t>& segment = segments_.back();
-  std::memcpy(segment.data() + segment.size(), message.data(), message.size());
+  CopyToBacklog(message, segment.data() + segment.size(), byte_count_);
   segment = {segment.data(), segment.size() + message.size()};
   byte_count_ += message.size();
 }

@@ -43,6 +43,7 @@ class MessageStream {
   [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
   // Returns how many bytes would go straight into the shared memory.
   [[nodiscard]] std::size_t GetSpaceBytes() { return HasOutput() ? 0 : shared_.GetSpace().size(); }
+  [[nodiscard]] std::size_t GetBacklogBytes() const { return shared_.GetBacklogBytes(); }
   // These two are as in SharedStream, for at most GetSpaceBytes.
   [[nodiscard]] SharedStream::Reservation Reserve(std::size_t byte_count) {
     return shared_.Reserve(byte_count);

@@ -278,7 +278,7 @@ void RankConnection::Write() {
     ReplyBatch& replies = *reply_batches_.front();
     const std::size_t size =
         replies.GetPartBytes(std::min(stream_->GetSpaceBytes(), kReplyPartBytes));
-    replies.WritePart({stream_->AppendSpace(size), size});
+    replies.WritePart({stream_->AppendSpace(size), size}, stream_->GetBacklogBytes());
     if (replies.IsEmpty()) reply_batches_.pop_front();
     stream_->Flush();
   }
@@ -392,8 +392,9 @@ void RankConnection::SendReplies(std::uint64_t generation, std::shared_ptr<Reply
     }
     // Other threads read and write meanwhile.
     const SharedStream::Reservation reservation = stream_->Reserve(size);
+    const std::size_t backlog_bytes = stream_->GetBacklogBytes();
     lock.unlock();
-    replies->WritePart(reservation.bytes);
+    replies->WritePart(reservation.bytes, backlog_bytes);
     lock.lock();
     if (!is_connected()) return;
     stream_->Publish(reservation);

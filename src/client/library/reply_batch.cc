@@ -1,5 +1,6 @@
 #include "client/library/reply_batch.h"
 
+#include "base/backlog_copy.h"
 #include "numeric/partial_sum.h"
 #include "protocol/message_head.h"
 
@@ -16,7 +17,7 @@ std::size_t ReplyBatch::GetPartBytes(std::size_t max_byte_count) const {
   return byte_count;
 }
 
-void ReplyBatch::WritePart(std::span<std::uint8_t> output) {
+void ReplyBatch::WritePart(std::span<std::uint8_t> output, std::size_t backlog_bytes) {
   const std::lock_guard lock(mutex_);
   const std::size_t term_bytes = GetTermBytes();
   ExpertReply header = header_;
@@ -26,10 +27,15 @@ void ReplyBatch::WritePart(std::span<std::uint8_t> output) {
     header.failed_slots = reply.failed_slots;
     end = CopyBytes(EncodeMessageHead(header, reply.term_count * term_bytes), end);
     for (const auto& [row, weight] : std::span(terms_).subspan(next_term_, reply.term_count)) {
-      if (weight) {
+      if (!weight) {
+        CopyToBacklog({row, term_bytes}, end, backlog_bytes);
+      } else if (backlog_bytes < kCachedBacklogBytes) {
         ComputeTerm(*weight, row, hidden_size_, end);
       } else {
-        std::memcpy(end, row, term_bytes);
+        thread_local Bytes term;
+        term.resize(term_bytes);
+        ComputeTerm(*weight, row, hidden_size_, term.data());
+        CopyToBacklog(term, end, backlog_bytes);
       }
       end += term_bytes;
     }

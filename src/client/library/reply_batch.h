@@ -30,8 +30,9 @@ class ReplyBatch {
   [[nodiscard]] std::size_t GetByteCount() const { return terms_.size() * GetTermBytes(); }
   // Returns the size of the next replies: as many as `max_byte_count` holds, but at least one.
   [[nodiscard]] std::size_t GetPartBytes(std::size_t max_byte_count) const;
-  // Encodes the next replies. `output` has a size from GetPartBytes.
-  void WritePart(std::span<std::uint8_t> output);
+  // Encodes the next replies. `output` has a size from GetPartBytes, and `backlog_bytes` is as in
+  // CopyToBacklog.
+  void WritePart(std::span<std::uint8_t> output, std::size_t backlog_bytes);
   // `storage` owns all rows, and nobody changes them.
   void ShareRows(std::shared_ptr<void> storage) { storage_ = std::move(storage); }
   // Copies the unwritten rows to `storage`, which has GetByteCount bytes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/backlog_copy.h"
 #include "base/parallel.h"
 #include "client/library/batch_validation.h"
 #include "protocol/term_selection.h"
@@ -94,7 +95,8 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
   const auto copy_part = [&](std::size_t part) {
     for (std::size_t row = part * row_count / part_count; row < (part + 1) * row_count / part_count;
          ++row)
-      std::memcpy(rows + row * row_bytes, source_rows[row], row_bytes);
+      CopyToBacklog({source_rows[row], row_bytes},
+                    reinterpret_cast<std::uint8_t*>(rows + row * row_bytes), row_count * row_bytes);
   };
   part_count == 1 ? copy_part(0) : RunInParallel(part_count, copy_part);
   return tokens;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backlog_copy.h"
 #include "numeric/partial_sum.h"
 
 namespace hulmesh {
@@ -41,7 +42,7 @@ bool ResultAssembler::AddRow(const TokenResult& result) {
   if (output_.output.empty()) return true;
   std::uint16_t* row = &output_.output[token * hidden_size_];
   if (result.refused_slots == 0) {
-    std::memcpy(row, result.row.data(), expected_bytes);
+    CopyToBacklog(result.row, reinterpret_cast<std::uint8_t*>(row), output_.output.size_bytes());
   } else {
     std::fill_n(row, hidden_size_, kCanonicalNan);
   }

@@ -1,5 +1,6 @@
 #include "dataplane/api/source_batch.h"
 
+#include "base/backlog_copy.h"
 #include "base/huge_pages.h"
 #include "base/text.h"
 #include "protocol/limits.h"
@@ -86,7 +87,7 @@ std::optional<Failure> SourceBatch::AppendRows(ByteView rows) {
   Require<CorruptData>(rows.size() % row_bytes_ == 0 && row_count <= submit_.token_count,
                        "{} bytes of rows do not fit token_count={} with {} bytes a row",
                        row_count_ * row_bytes_ + rows.size(), submit_.token_count, row_bytes_);
-  CopyBytes(rows, rows_.get() + row_count_ * row_bytes_);
+  CopyToBacklog(rows, rows_.get() + row_count_ * row_bytes_, submit_.token_count * row_bytes_);
   row_count_ = row_count;
   return std::nullopt;
 }

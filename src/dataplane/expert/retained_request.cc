@@ -1,9 +1,34 @@
 #include "dataplane/expert/retained_request.h"
 
+#include "base/backlog_copy.h"
 #include "dataplane/expert/expert_messages.h"
 #include "protocol/term_selection.h"
 
 namespace hulmesh {
+namespace {
+
+// A two-call step retains all its terms, for which malloc would map new pages in each step. The
+// pool is a shared one, since MemoryAdmission can release those.
+std::shared_ptr<const std::uint8_t> CopyTerms(ByteView terms) {
+  constexpr std::size_t kChunkBytes = 512 << 10;
+  static SharedChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+  thread_local std::weak_ptr<std::uint8_t[]> open_chunk;
+  thread_local std::size_t backlog_bytes = 0;  // Since no chunk of this thread was open.
+  thread_local std::size_t used_bytes = 0;
+  std::shared_ptr<std::uint8_t[]> chunk = open_chunk.lock();
+  if (chunk == nullptr) backlog_bytes = 0;
+  if (chunk == nullptr || used_bytes + terms.size() > kChunkBytes) {
+    open_chunk = chunk = terms.size() <= kChunkBytes
+                             ? pool.AllocateChunk()
+                             : std::make_shared_for_overwrite<std::uint8_t[]>(terms.size());
+    used_bytes = 0;
+  }
+  std::uint8_t* const copy = chunk.get() + std::exchange(used_bytes, used_bytes + terms.size());
+  CopyToBacklog(terms, copy, backlog_bytes += terms.size());
+  return {std::move(chunk), copy};
+}
+
+}  // namespace
 
 bool RetainedRequest::IsAwaitedBy(const Relay& relay) const {
   return std::ranges::find(attempts_, &relay, &Attempt::relay) != attempts_.end();
@@ -13,7 +38,7 @@ SlotMask RetainedRequest::AddAttempt(const ExpertWork& work) {
   const SlotMask slots = slots_ & GetSlotMask(work.slots);
   if (slots == 0) return 0;
   attempts_.push_back({work.relay, work.handle, slots});
-  if (is_answered_) ForwardReply();
+  if (is_answered_) ForwardReply({terms_.get(), terms_size_});
   return slots;
 }
 
@@ -21,19 +46,20 @@ void RetainedRequest::SetReply(SlotMask failed_slots, ByteView terms, bool is_mo
   if (std::exchange(is_answered_, true)) return;
   failed_slots_ = failed_slots;
   is_model_changing_ = is_model_changing;
-  terms_.assign(terms.begin(), terms.end());
-  ForwardReply();
+  if (!terms.empty()) terms_ = CopyTerms(terms);
+  terms_size_ = terms.size();
+  ForwardReply(terms);
 }
 
-void RetainedRequest::ForwardReply() {
+void RetainedRequest::ForwardReply(ByteView terms) {
   for (const auto [relay, handle, slots] : std::exchange(attempts_, {})) {
     if (slots == slots_ || failed_slots_ != 0) {
       ApplyExpertReply({.failed_slots = slots == slots_ ? failed_slots_ : slots,
-                        .terms = terms_,
+                        .terms = terms,
                         .is_model_changing = is_model_changing_},
                        *relay, handle, slots);
     } else {
-      relay->AddTerms(handle, slots, SelectTerms(terms_, term_bytes_, slots_, slots));
+      relay->AddTerms(handle, slots, SelectTerms(terms, term_bytes_, slots_, slots));
     }
   }
 }

@@ -40,7 +40,7 @@ class RetainedRequest {
     SlotMask slots = 0;
   };
 
-  void ForwardReply();
+  void ForwardReply(ByteView terms);
 
   SlotMask slots_;
   std::uint32_t term_bytes_;
@@ -48,7 +48,8 @@ class RetainedRequest {
   bool is_answered_ = false;
   bool is_model_changing_ = false;
   SlotMask failed_slots_ = 0;
-  Bytes terms_;
+  std::shared_ptr<const std::uint8_t> terms_;
+  std::size_t terms_size_ = 0;
 };
 
 // Returns `work` with only `slots`. The result is valid while `buffer` is unchanged.

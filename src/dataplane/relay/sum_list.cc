@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backlog_copy.h"
 #include "base/block_pool.h"
 #include "base/cache_lines.h"
 
@@ -27,6 +28,11 @@ std::uint8_t* SumList::AllocateSum(std::uint32_t size, bool is_single_term) {
   block_ = {GetPool().AllocateBlock(size), BlockDeleter{size}};
   is_single_term_ = is_single_term;
   return block_.get();
+}
+
+void SumList::Add(const PartialSumView& sum) {
+  CopyToBacklog(sum.bytes, AllocateSum(sum.bytes.size(), sum.is_single_term),
+                GetPool().GetUsedBytes());
 }
 
 void SumList::AppendTo(std::vector<PartialSumView>& sums) const {

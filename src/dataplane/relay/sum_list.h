@@ -14,9 +14,7 @@ class SumList {
  public:
   // Returns the uninitialized bytes of a new sum.
   [[nodiscard]] std::uint8_t* AllocateSum(std::uint32_t size, bool is_single_term);
-  void Add(const PartialSumView& sum) {
-    CopyBytes(sum.bytes, AllocateSum(sum.bytes.size(), sum.is_single_term));
-  }
+  void Add(const PartialSumView& sum);
   // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
   void Clear() { *this = {}; }

@@ -7,8 +7,8 @@ namespace {
 
 // Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
 constexpr std::size_t kWindowBytes = 1 << 20;
-// A data thread waits for a CPU more often than a node with one thread. Measurements:
-// journal/row-copies.md.
+// A data thread waits for a CPU more often than a node with one thread. With a worker, the larger
+// window would overflow its rings. Measurements: journal/row-copies.md, journal/time-fast-links.md.
 constexpr std::size_t kPlaneWindowBytes = 2 << 20;
 // A worker reads an expert's weights once for each window, so small clusters have larger ones,
 // unless its calls are cheap.
@@ -112,8 +112,10 @@ bool OneCallSource::IsWindowOpen() const {
   // The shards divide these two limits among them.
   const std::size_t rank_byte_count = byte_count * GetContext().sharing_count;
   const std::size_t rank_open_count = GetAttempts().GetPendingCount() * GetContext().sharing_count;
-  if (byte_count >= (GetContext().sharing_count > 1 ? kPlaneWindowBytes : kWindowBytes) &&
-      (config.expert_mode == ExpertMode::kBuiltin || GetContext().are_calls_cheap ||
+  const bool is_builtin = config.expert_mode == ExpertMode::kBuiltin;
+  if (byte_count >=
+          (is_builtin && GetContext().sharing_count > 1 ? kPlaneWindowBytes : kWindowBytes) &&
+      (is_builtin || GetContext().are_calls_cheap ||
        rank_byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
     return false;
   }

@@ -1,5 +1,6 @@
 #include "storage/format/row_block.h"
 
+#include "base/backlog_copy.h"
 #include "base/chunk_pool.h"
 
 namespace hulmesh {
@@ -25,7 +26,7 @@ RowBlock::RowBlock(ByteView records) : size_(records.size()) {
   const bool is_aligned = size_ >= kMinAlignedBytes;
   bytes_ =
       is_aligned ? AllocateAlignedBytes() : std::make_shared_for_overwrite<std::uint8_t[]>(size_);
-  CopyBytes(records, bytes_.get());
+  CopyToBacklog(records, bytes_.get(), is_aligned ? SIZE_MAX : 0);  // Only the disk reads them.
   if (is_aligned) Finish();
   for (Reader reader(GetRecords()); !reader.GetRemainingBytes().empty();) {
     std::ignore = reader.TakeBytes(kPrefixBytes);
