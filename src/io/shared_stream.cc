@@ -44,7 +44,7 @@ void MapPart(std::uint8_t* address, std::size_t size, const FileDescriptor& memo
   }
 }
 
-void WakePeer(int socket) {
+void SendWakeup(int socket) {
   // If the socket is full, the peer has wake-ups to read. If it is closed, the next read says so.
   const std::uint8_t byte = 0;
   if (send(socket, &byte, 1, MSG_NOSIGNAL) < 0 && errno != EAGAIN) shutdown(socket, SHUT_RDWR);
@@ -67,7 +67,7 @@ struct SharedStream::Control {
   // Gives the space before `position` back to the writer.
   void SetReadPosition(std::uint64_t position, int socket) {
     read_position = position;
-    if (is_writer_waiting && is_writer_waiting.exchange(false)) WakePeer(socket);
+    if (is_writer_waiting && is_writer_waiting.exchange(false)) SendWakeup(socket);
   }
 };
 
@@ -193,17 +193,26 @@ SharedStream::Reservation SharedStream::Reserve(std::size_t byte_count) {
                 space.size());
   open_positions_.push_back(write_position_);
   Commit(byte_count);
-  return {space.first(byte_count), open_positions_.back(), mapping_};
+  return {space.first(byte_count), open_positions_.back(), GetBacklogBytes(), mapping_};
 }
 
+void SharedStream::WakePeer() const { SendWakeup(socket_); }
+
 bool SharedStream::Flush(bool has_more) {
+  bool needs_wakeup = false;
+  const bool has_space = Flush(has_more, needs_wakeup);
+  if (needs_wakeup) WakePeer();
+  return has_space;
+}
+
+bool SharedStream::Flush(bool has_more, bool& needs_wakeup) {
   if (has_more) output_control_->is_writer_waiting = true;
   const std::uint64_t end = open_positions_.empty() ? write_position_ : open_positions_.front();
   if (std::exchange(flushed_position_, end) != end) {
     output_control_->start_position.store(start_position_, std::memory_order_relaxed);
     output_control_->write_position = end;
     if (!output_control_->is_reader_busy && !output_control_->is_reader_busy.exchange(true))
-      WakePeer(socket_);
+      needs_wakeup = true;
   }
   return has_more && !GetSpace().empty();
 }

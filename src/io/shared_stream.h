@@ -48,6 +48,7 @@ class SharedStream {
   struct Reservation {
     std::span<std::uint8_t> bytes;
     std::uint64_t position = 0;
+    std::size_t backlog_bytes = 0;
     std::shared_ptr<const void> mapping;
   };
   // As Commit, but the peer reads neither these bytes nor later ones before their Publish.
@@ -58,6 +59,10 @@ class SharedStream {
   // Lets the peer read the output, and wakes it if it waits. With `has_more`, the peer wakes this
   // side when it has made space; the result is then true if it has already.
   [[nodiscard]] bool Flush(bool has_more);
+  // The same, but sets `needs_wakeup` if the caller must call WakePeer, which any thread may.
+  [[nodiscard]] bool Flush(bool has_more, bool& needs_wakeup);
+  void WakePeer() const;
+  [[nodiscard]] bool HasReservations() const { return !open_positions_.empty(); }
 
   // Passes the unconsumed input to `consumer`, and returns the number of new bytes. Returns
   // std::nullopt if the peer has written an invalid position.

@@ -86,16 +86,16 @@ bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
 }
 
 void ClientServer::Flush(const PollSet& poll_set) {
-  const std::lock_guard lock(output_mutex_);
+  std::unique_lock lock(output_mutex_);
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = entry->second;
-    if (client.socket.Flush(poll_set)) {
+    if (client.socket.Flush(poll_set, lock)) {
       RecordOutputProgress(client);
     } else {
       EnforceOutputLimit(client);
     }
-    const bool is_finished =
-        client.is_closing && (client.socket.GetOutputBytes() == 0 || client.socket.HasEnded());
+    const bool is_finished = client.is_closing && client.writer_count == 0 &&
+                             (client.socket.GetOutputBytes() == 0 || client.socket.HasEnded());
     entry = is_finished ? clients_.erase(entry) : std::next(entry);
   }
 }
@@ -105,24 +105,30 @@ void ClientServer::RecordOutputProgress(Client& client) {
 }
 
 bool ClientServer::WriteToSharedMemory(ConnectionId client, ByteView bytes, ByteView row) {
-  const std::lock_guard lock(output_mutex_);
+  std::unique_lock lock(output_mutex_);
   const auto found = clients_.find(client);
   if (found == clients_.end() || !found->second.socket.HasSharedMemory()) return false;
-  if (!found->second.is_closing) found->second.socket.Queue(bytes, row);
+  if (found->second.is_closing) return true;
+  ++found->second.writer_count;
+  found->second.socket.Queue(bytes, row, lock);
+  --found->second.writer_count;
   return true;
 }
 
 void ClientServer::FlushSharedMemory(ConnectionId client) {
-  const std::lock_guard lock(output_mutex_);
+  std::unique_lock lock(output_mutex_);
   const auto found = clients_.find(client);
-  if (found != clients_.end() && found->second.socket.FlushSharedMemory())
-    RecordOutputProgress(found->second);
+  if (found == clients_.end()) return;
+  ++found->second.writer_count;
+  if (found->second.socket.FlushSharedMemory(lock)) RecordOutputProgress(found->second);
+  --found->second.writer_count;
 }
 
 void ClientServer::SendToClient(ConnectionId client, ByteView bytes, ByteView row) {
-  const std::lock_guard lock(output_mutex_);
+  std::unique_lock lock(output_mutex_);
   const auto found = clients_.find(client);
-  if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes, row);
+  if (found != clients_.end() && !found->second.is_closing)
+    found->second.socket.Queue(bytes, row, lock);
 }
 
 std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {

@@ -71,6 +71,7 @@ class ClientServer {
     ClientSocket socket;
     FileDescriptor process;  // A pidfd. Closed if the process has exited or cannot be watched.
     bool is_closing = false;
+    int writer_count = 0;       // The threads that use `socket` while they have released the lock.
     Time stall_start = kNever;  // When the latest write left output behind.
   };
 

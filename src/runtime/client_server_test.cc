@@ -11,6 +11,7 @@
 #include "io/temporary_directory.h"
 #include "io/unix_socket.h"
 #include "protocol/client_messages.h"
+#include "protocol/message_head.h"
 
 namespace hulmesh {
 namespace {
@@ -153,7 +154,7 @@ TEST_F(ClientServerTest, KeepsMessagesOfOtherThreadsWholeAndBeforeLaterOnes) {
     const Bytes row(kRowBytes, thread_index);
     for (std::uint32_t token = 0; token < kRowCount; ++token) {
       EXPECT_TRUE(server_.WriteToSharedMemory(
-          client_, EncodeClientMessage(ResultRow{thread_index, {token, 0, row}})));
+          client_, EncodeMessageHead(ResultRow{thread_index, {token}}, row.size()), row));
       server_.FlushSharedMemory(client_);
     }
     ++finished_count;
@@ -179,6 +180,36 @@ TEST_F(ClientServerTest, KeepsMessagesOfOtherThreadsWholeAndBeforeLaterOnes) {
   };
   EXPECT_TRUE(RunUntil([&] { return stream.Receive(read_messages).has_value() && is_sealed; }));
   for (const std::uint32_t row_count : row_counts) EXPECT_EQ(row_count, kRowCount);
+}
+
+TEST_F(ClientServerTest, ShowsFlushedMessageThatFollowsTheRowOfAnotherThread) {
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  SharedStream stream = SharedStream::Offer(socket.Get());
+  ASSERT_EQ(stream.Write(ViewAsBytes('x')), 1U);
+  ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  // Such a request is not flushed for its own sake.
+  const Bytes row(SharedStream::kMinRingBytes / 4);
+  for (int round = 0; round < 200; ++round) {
+    std::atomic<bool> has_started = false;
+    std::jthread writer([&] {
+      const ByteView head = EncodeMessageHead(ExpertRequest{}, row.size());
+      has_started = true;
+      EXPECT_TRUE(server_.WriteToSharedMemory(client_, head, row));
+    });
+    while (!has_started) std::this_thread::yield();
+    server_.SendToClient(client_, EncodeClientMessage(Sealed{}));
+    server_.FlushSharedMemory(client_);
+    writer.join();
+    bool is_sealed = false;
+    ASSERT_TRUE(stream.Receive([&](ByteView input) {
+      ByteView remaining = input;
+      while (const auto message = TakeClientMessage(remaining))
+        is_sealed |= message->type == Sealed::kType;
+      return input.size() - remaining.size();
+    }));
+    ASSERT_TRUE(is_sealed) << "round=" << round;
+  }
 }
 
 TEST_F(ClientServerTest, LeavesConnectionWithoutSharedMemoryToTheNodeThread) {

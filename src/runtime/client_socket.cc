@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/backlog_copy.h"
 #include "protocol/client_messages.h"
 
 namespace hulmesh {
@@ -42,10 +43,23 @@ void ClientSocket::EndWithError(const Error& error) {
   has_ended_ = true;
 }
 
-void ClientSocket::Queue(ByteView bytes, ByteView row) {
+void ClientSocket::Queue(ByteView bytes, ByteView row, Lock& lock) {
+  const std::size_t size = bytes.size() + row.size();
+  if (row.empty() || !shared_ || is_shut_down_ || !overflow_.empty() ||
+      shared_->GetSpace().size() < size) {
+    UpdateWakeup(bytes);
+    Append(bytes);
+    if (!row.empty()) Append(row);
+    return;
+  }
+  const SharedStream::Reservation reservation = shared_->Reserve(size);
+  lock.unlock();
+  CopyToBacklog(row, CopyBytes(bytes, reservation.bytes.data()), reservation.backlog_bytes);
+  lock.lock();
+  shared_->Publish(reservation);
   UpdateWakeup(bytes);
-  Append(bytes);
-  if (!row.empty()) Append(row);
+  needs_wakeup_ |= is_flush_incomplete_;
+  if (is_flush_incomplete_) std::ignore = FlushSharedMemory(lock);
 }
 
 void ClientSocket::Append(ByteView bytes) {
@@ -86,23 +100,30 @@ void ClientSocket::UpdateWakeup(ByteView messages) {
                    deferred_result_bytes_ > (is_polling_ ? 0 : kMaxDeferredResultBytes);
 }
 
-bool ClientSocket::Flush(const PollSet& poll_set) {
-  if (shared_) return FlushSharedMemory();
+bool ClientSocket::Flush(const PollSet& poll_set, Lock& lock) {
+  if (shared_) return FlushSharedMemory(lock);
   if (is_blocked_ && !poll_set.IsWritable(GetDescriptor())) return false;
   socket_.Flush();
   is_blocked_ = socket_.HasOutput();
   return true;
 }
 
-bool ClientSocket::FlushSharedMemory() {
+bool ClientSocket::FlushSharedMemory(Lock& lock) {
   if (!std::exchange(needs_wakeup_, false) && overflow_.empty()) return true;
   deferred_request_bytes_ = deferred_result_bytes_ = 0;
   const std::size_t previous_bytes = overflow_bytes_;
+  bool is_peer_waiting = false;
   do {
     WriteOverflow();
-  } while (shared_->Flush(/*has_more=*/!overflow_.empty()));
+  } while (shared_->Flush(/*has_more=*/!overflow_.empty(), is_peer_waiting));
+  is_flush_incomplete_ = shared_->HasReservations();
   const bool has_progress = !is_blocked_ || overflow_bytes_ < previous_bytes;
   is_blocked_ = !overflow_.empty();
+  if (is_peer_waiting) {
+    lock.unlock();
+    shared_->WakePeer();
+    lock.lock();
+  }
   return has_progress;
 }
 

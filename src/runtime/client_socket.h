@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/adaptive_mutex.h"
 #include "hulmesh/error.h"
 #include "io/buffered_socket.h"
 #include "io/shared_stream.h"
@@ -10,9 +11,13 @@ namespace hulmesh {
 
 // The node's end of a client connection. Its bytes pass through the shared memory that the client
 // has offered or else, for the clients that only ask for something, through the socket. With shared
-// memory, one thread may call Receive while another calls Queue or FlushSharedMemory.
+// memory, one thread may call Receive while others write. Those must hold one lock, which the
+// methods that take it release for their copies and system calls. Measurements:
+// journal/time-fast-links.md.
 class ClientSocket {
  public:
+  using Lock = std::unique_lock<AdaptiveMutex>;
+
   explicit ClientSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {}
 
   [[nodiscard]] const FileDescriptor& GetDescriptor() const { return socket_.GetDescriptor(); }
@@ -40,11 +45,11 @@ class ClientSocket {
   // Takes whole messages, the last of which ends with `row`. Rows alone wake the client only when
   // many have collected, since the message that lets it act on them follows. A client that polls
   // gets results at the next flush.
-  void Queue(ByteView bytes, ByteView row);
+  void Queue(ByteView bytes, ByteView row, Lock& lock);
   // Returns whether the client has accepted any of the output that waited, or none did.
-  [[nodiscard]] bool Flush(const PollSet& poll_set);
+  [[nodiscard]] bool Flush(const PollSet& poll_set, Lock& lock);
   // The same. Requires HasSharedMemory.
-  [[nodiscard]] bool FlushSharedMemory();
+  [[nodiscard]] bool FlushSharedMemory(Lock& lock);
   // As in BufferedSocket.
   void Shutdown();
 
@@ -67,6 +72,7 @@ class ClientSocket {
   std::size_t overflow_bytes_ = 0;
   // Of the output that the client cannot see yet.
   bool needs_wakeup_ = false;
+  bool is_flush_incomplete_ = false;  // The latest one stopped at a row that was being copied.
   std::size_t deferred_request_bytes_ = 0;
   std::size_t deferred_result_bytes_ = 0;
 };

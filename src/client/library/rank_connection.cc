@@ -392,9 +392,8 @@ void RankConnection::SendReplies(std::uint64_t generation, std::shared_ptr<Reply
     }
     // Other threads read and write meanwhile.
     const SharedStream::Reservation reservation = stream_->Reserve(size);
-    const std::size_t backlog_bytes = stream_->GetBacklogBytes();
     lock.unlock();
-    replies->WritePart(reservation.bytes, backlog_bytes);
+    replies->WritePart(reservation.bytes, reservation.backlog_bytes);
     lock.lock();
     if (!is_connected()) return;
     stream_->Publish(reservation);
