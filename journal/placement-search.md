@@ -159,6 +159,38 @@ trees (`balanced`: 11%), and the planner pays for that with detours. But the fac
 The factor is now `1.2 * (replicas per expert)^0.6`, at most 3. Link prices inside the search's trees would be the principled model. They were not built:
 on seed 1 with 1,024 slots the trees were already as short as the prototype's, and the busiest link about as close to the mean as on `balanced`.
 
+### The factor on unseen requests
+
+With 512 slots, the busiest link on unseen Inkling requests was no better than with random positions, although trees were 17% shorter. The guess was that drift makes that inevitable.
+But the factor was also too high on the training requests: it had been fitted to independent picks and to the router before the dual prices. Beyond two replicas an expert (1.82), it now grows only up to 3 times the mean port's load.
+
+Planner, 8x8x8, 100 sweeps, one search each. Cells are the busiest link in seconds, as the mean of four layers of Inkling.
+
+| Port factor, 512 slots | Training requests | Unseen requests | Links a token, unseen |
+|---|---|---|---|
+| Random positions | 0.386 | 0.417 | 15.70 |
+| 2.76, as before | 0.349 | 0.410 | 12.79 |
+| 1.93 | 0.318 | 0.394 | 12.84 |
+| 1.38 | 0.329 | 0.370 | 13.02 |
+| 0.96 | 0.334 | 0.380 | 13.39 |
+| 2.76, and pick rates to the power 0.7 | 0.371 | 0.392 | 12.74 |
+| 1.38, and the power 0.8 | 0.325 | 0.369 | 12.81 |
+
+Other samples of three layers, on unseen requests. The last two datasets took no part in the choice.
+
+| Dataset, slots | Random positions | Before | After |
+|---|---|---|---|
+| Inkling, 512 | 0.414 | 0.410 | 0.384 |
+| Inkling, 1,024 | | 0.291 | 0.293 |
+| DeepSeek-V2-Lite, 512 | 0.278 | 0.246 | 0.239 |
+| DeepSeek-V4.1-Flash (top-6 of 384), 768 | 1.243 | 1.248 | Unchanged |
+
+- A plain limit of 1.82 made `balanced` on 4x4x4 up to 9% slower, and failed `test_placement_from_trace_beats_balanced_on_unseen_steps`. Trees are short there, so the mean port is nearer to the mean link.
+- An exponent of 0.2 also lowers the factor for two replicas, and gained another 2% on `reference` and V4.1. But the rebalancer then no longer gathered experts that are always picked together
+  (6 of 64 replicas adjacent), since the port model adds up the loads of hosts that one multicast tree serves.
+- With 12.5% extra slots (144), no position helps on unseen requests: 1.082 s against 1.083 s, and 0.72 s on the training requests. An expert that was cold in training has one host, whose ports set the time.
+  Flatter pick rates did not change that (1.079 s). V4.1, with 11 requests, is the same case. Only following the drift helps there.
+
 ## Both searches on other inputs
 
 Links a token and busiest link in kB, with each search's default effort. The second search takes 58% to 98% of the first one's CPU time.

@@ -12,11 +12,18 @@ constexpr double kNeighborShare = 0.26;
 
 // Returns the port load, relative to the mean link load, at which ports and tree size weigh
 // equally. It grows with the replica count, since routes then avoid a busy host by using another.
-double ComputePortLoadFactor(double replicas_per_expert) {
+double ComputePortLoadFactor(double replicas_per_expert, double picks_per_tree_link) {
   constexpr double kSingleReplicaFactor = 1.2;
   constexpr double kExponent = 0.6;
   constexpr double kMaxFactor = 3;
-  return std::min(kMaxFactor, kSingleReplicaFactor * std::pow(replicas_per_expert, kExponent));
+  // Beyond two replicas, it stops at this multiple of the mean port's load. Otherwise the search
+  // would crowd the experts of one topic, whose share of the tokens drifts.
+  constexpr double kMaxMeanPortRatio = 3;
+  const auto compute_factor = [](double replica_count) {
+    return kSingleReplicaFactor * std::pow(replica_count, kExponent);
+  };
+  return std::min({kMaxFactor, compute_factor(replicas_per_expert),
+                   std::max(compute_factor(2), kMaxMeanPortRatio * picks_per_tree_link)});
 }
 
 double RaiseToSeventhPower(double value) {
@@ -94,8 +101,8 @@ std::vector<double> PortLoadModel::ComputePrices() const {
 
 PortLoadModel MakePortLoadModel(const MachineGraph& graph, const HostLists& hosts,
                                 const LayerDemand& demand, double tree_length) {
-  const double factor =
-      ComputePortLoadFactor(CountReplicas(hosts) / static_cast<double>(hosts.size()));
+  const double factor = ComputePortLoadFactor(
+      CountReplicas(hosts) / static_cast<double>(hosts.size()), demand.top_k / tree_length);
   const double mean_link_load = tree_length / std::max(1, graph.GetLinkCount());
   std::vector<double> compute_scales = demand.row_costs;
   for (double& scale : compute_scales) scale /= mean_link_load;
