@@ -25,7 +25,9 @@ A model with two or three experts and more layers needs `--experts` for JSON and
 
 Both loaded as another model without `--experts`, and I first took that for undecidable. But every layer routes the same tokens, so the layers' sums are equal, and the experts' are not.
 A matrix is now refused if its columns' sums are closer than its rows', and either are equal within 0.1% or are fewer than the rows. Records are refused if they name every expert but 0. `--experts` decides both.
-A transposed matrix still loads if it has no more experts than layers, and its layers' sums differ.
+
+PL120: that rule compared the extreme sums. So one layer with fewer tokens hid a transposition with few experts, and had an ordinary matrix with many layers refused. It now compares quartiles.
+A matrix with no more rows than columns is refused if its columns' spread is under a quarter of its rows'. `--layers` decides too. If most layers' sums differ as much as the experts', the shape is inherently ambiguous.
 
 ## Test
 

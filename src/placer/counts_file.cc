@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -22,7 +23,7 @@ using Json = nlohmann::json;
 constexpr const char* kCountsKey = "logical_count";
 constexpr std::size_t kMaxAxisCount = 3;
 constexpr std::size_t kMinPlacementExpertCount = 16;
-constexpr double kMaxEqualSumRatio = 1.001;
+constexpr double kMinWideSpreadRatio = 4;
 
 Json SelectCounts(Json document, const std::string& name) {
   if (!document.is_object()) return document;
@@ -129,14 +130,15 @@ void RejectUnnamedRecords(const ExpertCounts& counts, std::optional<int> expert_
       name, column_count, MakeRecordsHeader(column_count), column_count);
 }
 
-// Returns the ratio of the largest to the smallest sum, apart from those of 0.
+// Returns the logarithm of the upper over the lower quartile of the sums, apart from those of 0.
 double ComputeSpread(std::vector<double> sums) {
   std::erase(sums, 0.0);
-  return std::ranges::max(sums) / std::ranges::min(sums);
+  std::ranges::sort(sums);
+  return std::log(sums[sums.size() - 1 - sums.size() / 4] / sums[sums.size() / 4]);
 }
 
-// Each layer routes the same tokens, so its counts have the same sum. `counts` must have load.
-void RejectTransposedCounts(const ExpertCounts& counts, std::optional<int> expert_count,
+// Most layers route the same tokens, so their counts have the same sum. `counts` must have load.
+void RejectTransposedCounts(const ExpertCounts& counts, const CountsShape& shape,
                             const std::string& name) {
   std::vector<double> row_sums(counts.size());
   std::vector<double> column_sums(counts.front().size());
@@ -146,9 +148,12 @@ void RejectTransposedCounts(const ExpertCounts& counts, std::optional<int> exper
       column_sums[column] += counts[row][column];
     }
   }
-  const double column_spread = ComputeSpread(column_sums);
-  Require(expert_count == std::ssize(column_sums) || column_spread >= ComputeSpread(row_sums) ||
-              (row_sums.size() <= column_sums.size() && column_spread > kMaxEqualSumRatio),
+  const bool has_known_shape =
+      shape.expert_count == std::ssize(column_sums) ||
+      (shape.layer_count == std::ssize(row_sums) && row_sums.size() != column_sums.size());
+  // Few models have more layers than experts, so that reading needs clearer evidence.
+  const double margin = row_sums.size() > column_sums.size() ? 1 : kMinWideSpreadRatio;
+  Require(has_known_shape || margin * ComputeSpread(column_sums) >= ComputeSpread(row_sums),
           "{}: the {} columns have more similar sums than the {} rows, so each column may be a "
           "layer; transpose the counts, or pass --experts={} if each row is a layer",
           name, column_sums.size(), row_sums.size(), column_sums.size());
@@ -215,7 +220,7 @@ CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> 
   for (const Json& rows : steps) AddCounts(rows, name, counts);
   RejectUnusableCounts(steps, counts, name);
   RejectUnnamedRecords(counts, expert_count, name);
-  RejectTransposedCounts(counts, expert_count, name);
+  RejectTransposedCounts(counts, {layer_count, expert_count}, name);
   return DropDenseRows(std::move(counts), layer_count, name);
 }
 

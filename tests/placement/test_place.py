@@ -114,6 +114,7 @@ def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
         (str([list(range(16)), list(range(16))[::-1]]).encode(), "as a placement has"),
         (b"90,5,40,25\n2,60,20,25\n3,20,10,20\n4,10,20,20\n1,9,9,9\n", "column may be a layer"),
         (b"[[90, 5, 40, 25], [10, 95, 60, 75]]", "column may be a layer"),
+        (b"[[90, 61, 70, 85, 33], [10, 41, 28, 16, 17]]", "column may be a layer"),
         (b"layer_id,expert_id,count\n0,1,50\n0,2,70\n", "the ids may start at 1"),
         (b"[[[1, 0]], [[0, 1]]]", "has only 0 and 1"),
         (b'{"physical_to_logical_map": [[0, 1]]}', "is a placement"),
@@ -135,6 +136,13 @@ RECORDS = [
 ]
 
 
+HOT_DIAGONAL = np.diag([900] * 8)[[*range(8), 0, 1]] + 90
+
+
+def format_matrix(counts):
+    return json.dumps(counts.tolist())
+
+
 def format_records(header, line_format="{0},{1},{2}\n", records=RECORDS):
     return header + "".join(line_format.format(*record) for record in records)
 
@@ -154,6 +162,14 @@ def format_records(header, line_format="{0},{1},{2}\n", records=RECORDS):
         (format_records(",0\n", "{1},{2}\n", RECORDS[:8]), [], 8, [5]),
         (",0,1,2,3,4\n0,9,900,9,9,9\n1,9,9,9,900,9\n", [], 5, [1, 3]),
         ("layer_id;0;1;2;3;4\r\n3;9;900;9;9;9\r\n4;9;9;9;900;9\r\n", [], 5, [1, 3]),
+        # The last layer has fewer tokens, so the columns' sums are closer than the extreme rows'.
+        (format_matrix(HOT_DIAGONAL // ([[1]] * 9 + [[9]])), [], 8, [*range(8), 0, 1]),
+        (
+            format_matrix(HOT_DIAGONAL * np.arange(1, 11)[:, None]),
+            ["--layers=10"],
+            8,
+            [*range(8), 0, 1],
+        ),
         ("0\n9\n9\n900\n9\n9\n9\n", ["--experts=6"], 6, [2]),
         ("0\n9\n9\n900\n9\n9\n9\n", ["--experts=7"], 7, [3]),
         ("9,900,9,9,9,\n9,9,9,900,9,\n", ["--experts=5"], 5, [1, 3]),
