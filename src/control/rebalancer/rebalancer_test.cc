@@ -41,10 +41,11 @@ class RebalancerTest : public testing::Test {
     }
   }
 
-  void RunSkewedSteps(int step_count, int hot_expert) {
-    RunSteps(step_count, [&](int /*source*/) {
+  // The tokens of one in `hot_stride` sources all pick `hot_expert`.
+  void RunSkewedSteps(int step_count, int hot_expert, int hot_stride = 1) {
+    RunSteps(step_count, [&](int source) {
       std::vector<int> experts = DrawPermutation(kExpertCount, random_);
-      std::swap(*std::ranges::find(experts, hot_expert), experts[0]);
+      if (source % hot_stride == 0) std::swap(*std::ranges::find(experts, hot_expert), experts[0]);
       return experts;
     });
   }
@@ -67,6 +68,17 @@ TEST_F(RebalancerTest, FollowsEachHotExpertAndThenMovesNothing) {
   EXPECT_EQ(CountReplicas(converged), kMachineCount);
   RunSkewedSteps(100, 20);
   EXPECT_EQ(GetHosts(), converged);
+}
+
+TEST_F(RebalancerTest, FollowsEachModerateShiftBeforeTheNextScheduledSearch) {
+  // Such an expert gets 56% of the tokens, and each other one 11%.
+  int previous_expert = 3;
+  RunSkewedSteps(4, previous_expert, 2);
+  for (const int hot_expert : {20, 7, 11}) {
+    RunSkewedSteps(4, hot_expert, 2);
+    EXPECT_GE(GetHosts()[hot_expert].size(), 5) << hot_expert;
+    EXPECT_LE(GetHosts()[std::exchange(previous_expert, hot_expert)].size(), 3) << hot_expert;
+  }
 }
 
 TEST_F(RebalancerTest, GathersExpertsThatArePickedTogetherAfterOneStep) {
