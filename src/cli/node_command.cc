@@ -24,6 +24,7 @@ int RunNode(const NodeArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   Require(arguments.machine || arguments.forks_local_machines, "--machine is required");
   CpuContention& contention = CpuContention::CreateShared();
+  StartBarrier barrier;
   std::optional<ClusterConfig> config;  // Forked nodes share its pages.
   if (arguments.forks_local_machines) config = LoadClusterConfig(state_directory);
   const std::optional<MachineId> machine =
@@ -41,7 +42,7 @@ int RunNode(const NodeArguments& arguments) {
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   try {
     if (!config) config = LoadClusterConfig(state_directory);
-    RunDaemon(state_directory, *config, *machine, contention);
+    RunDaemon(state_directory, *config, *machine, contention, barrier);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
   }

@@ -19,6 +19,11 @@ constexpr std::size_t kMinReleasedChunkCount = 12;
 constexpr int kMinPipeBytes = 64 << 10;
 constexpr int kLargePipeBytes = 512 << 10;
 
+bool& ReleasesChunksEarly() {
+  static bool releases_chunks_early = false;
+  return releases_chunks_early;
+}
+
 // Carries references to pages into a socket. It is empty between calls.
 class Pipe {
  public:
@@ -91,7 +96,7 @@ Pipe& GetPipe() {
 bool SpliceSender::SendParts(BufferedSocket& socket, std::span<const ByteView> parts,
                              std::span<const ChunkReference> chunks) {
   const bool is_spliced = GetTotalSize(parts) >= kMinSplicedBytes && GetPipe().IsOpen();
-  if (sent_chunks_.size() >= (is_spliced ? kMinReleasedChunkCount : 1)) {
+  if (sent_chunks_.size() >= (is_spliced && !ReleasesChunksEarly() ? kMinReleasedChunkCount : 1)) {
     ReleaseReceivedChunks(socket);
   }
   if (!is_spliced) {
@@ -106,6 +111,8 @@ bool SpliceSender::SendParts(BufferedSocket& socket, std::span<const ByteView> p
 }
 
 void SpliceSender::EnlargeThreadPipe() { GetPipe().Enlarge(); }
+
+void SpliceSender::ReleaseChunksEarly() { ReleasesChunksEarly() = true; }
 
 void SpliceSender::AbandonChunks() {
   for (const SentChunk& sent : sent_chunks_) sent.chunk->has_abandoned_pages = 1;

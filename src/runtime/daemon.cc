@@ -14,6 +14,7 @@
 #include "io/clock.h"
 #include "io/memory_usage.h"
 #include "io/runnable_time.h"
+#include "io/splice_sender.h"
 #include "io/yielding_poller.h"
 #include "net/link/link_fault.h"
 #include "net/link/link_set.h"
@@ -57,7 +58,8 @@ std::vector<PollingLayout> SelectPollingLayouts(const ClusterConfig& config,
 
 // On a host with more nodes, their huge pages would be gigabytes that small batches never use, and
 // a quarter of the start's CPU time. Measurements: journal/scale-4096.md.
-constexpr std::size_t kMaxHugePageNodeCount = 1024;
+constexpr int kMaxHugePageNodeCount = 1024;
+constexpr Duration kStartWaitPerNode = std::chrono::milliseconds(2);
 
 // A write to another host costs about as much as the local writes of this many nodes.
 constexpr int kTcpNodesPerCpu = 4;
@@ -368,14 +370,18 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 }  // namespace
 
 void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& config,
-               MachineId machine, CpuContention& contention) {
+               MachineId machine, CpuContention& contention, StartBarrier& barrier) {
   SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   ReserveDescriptorTable();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  if (LoadDeployment(state_directory).GetLocalMachines(config).size() > kMaxHugePageNodeCount)
+  const auto node_count = std::ssize(LoadDeployment(state_directory).GetLocalMachines(config));
+  if (node_count > kMaxHugePageNodeCount) {
     ChunkPool::DisableHugePages();
+    SpliceSender::ReleaseChunksEarly();
+  }
   Daemon daemon(state_directory, config, machine, contention);
+  barrier.WaitForOthers(node_count * kStartWaitPerNode);
   try {
     while (true) daemon.RunRound();
   } catch (const std::exception& error) {

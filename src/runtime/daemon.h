@@ -2,6 +2,7 @@
 
 #include "io/state_directory.h"
 #include "runtime/cpu_contention.h"
+#include "runtime/start_barrier.h"
 
 namespace hulmesh {
 
@@ -12,6 +13,6 @@ inline constexpr int kDaemonDescriptorCount = 1024;
 // procedure, since a crash loses nothing: any signal may end it. Throws if it cannot start. If the
 // machine must stop, it logs the reason before it closes any link, and returns.
 void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& config,
-               MachineId machine, CpuContention& contention);
+               MachineId machine, CpuContention& contention, StartBarrier& barrier);
 
 }  // namespace hulmesh

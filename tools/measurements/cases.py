@@ -65,7 +65,13 @@ Case = BenchCase | TailCase | BaselineCase
 
 def list_cases() -> list[Case]:
     cases: list[Case] = [*list_speed_cases(), *list_fault_cases(), make_overlap_case()]
-    return [*cases, *list_overload_cases(), *list_tail_cases(), *list_baseline_cases()]
+    return [
+        *cases,
+        *list_overload_cases(),
+        *list_scale_cases(),
+        *list_tail_cases(),
+        *list_baseline_cases(),
+    ]
 
 
 def list_baseline_cases() -> Iterator[BaselineCase]:
@@ -131,6 +137,16 @@ def list_speed_cases() -> Iterator[BenchCase]:
     yield BenchCase("long/reference", "", 50, 1000)
     for megabits in (25, 40, 50, 60, 70, 80, 90, 100, 150, 200):
         yield BenchCase(f"rate/{megabits}", "", megabits, 10)
+
+
+def list_scale_cases() -> Iterator[BenchCase]:
+    for extent, token_count in itertools.product((8, 12, 16), (1, 4)):
+        shape = f"{extent}x{extent}x{extent}"
+        flags = f"--torus {shape} --experts {extent**3 // 2} --replicas 2 --hidden 7168"
+        flags += f" --tokens {token_count} --optimize 0"
+        yield BenchCase(f"scale/{shape}/{token_count}/steps", flags, None, 8)
+        kill = f"step={FAULT_STEP},kind=kill,machine=41"
+        yield BenchCase(f"scale/{shape}/{token_count}/kill", flags, None, 8, (kill,))
 
 
 def list_fault_cases() -> Iterator[BenchCase]:

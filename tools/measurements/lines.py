@@ -12,7 +12,10 @@ def format_line(case: Case, result: CaseResult) -> str:
     if result.report is not None and isinstance(case, TailCase):
         parts.append(format_tail(result.report))
     elif result.report is not None and isinstance(case, BenchCase):
-        parts.append(format_fault(result.report) if case.faults else format_speed(result.report))
+        format_report = format_fault if case.faults else format_speed
+        parts.append(
+            (format_scale if case.name.startswith("scale/") else format_report)(result.report)
+        )
         parts.append(format_log(result.log_path.read_text().splitlines()))
     elif result.report is not None:
         parts.append(result.report["text"])
@@ -58,6 +61,20 @@ def format_speed(report: Report) -> str:
         f" | PSS {summary['peak_memory_bytes'] / 1e9:.2f} GB"
         f" | CPU {summary['cpu_seconds'] / summary['step_count']:.2f} s/step"
         f" | up {summary['cluster_start_seconds']:.1f} s"
+    )
+
+
+def format_scale(report: Report) -> str:
+    """Gives the costs of one machine. A token's record crosses each link of its tree twice."""
+    summary = report["summary"]
+    machine_count, median = summary["local_rank_count"], summary["step_seconds_p50"]
+    hop_count = 2 * summary["token_count"] * summary["links_per_token_mean"]
+    multiples = " ".join(f"{step['step_seconds'] / median:.1f}" for step in report["steps"])
+    return (
+        f"up {summary['cluster_start_seconds']:.1f} s | step {median:.3f} s x {multiples}"
+        f" | PSS {summary['peak_memory_bytes'] / machine_count / 1e6:.2f} MB"
+        f" | CPU {1e6 * summary['cpu_seconds'] / hop_count:.0f} us/hop"
+        f" | control {summary['control_bytes'] / machine_count / summary['step_count']:.0f} B/step"
     )
 
 

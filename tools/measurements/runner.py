@@ -102,11 +102,12 @@ def list_bench_flags(case: BenchCase, options: RunOptions) -> list[str]:
     core_fraction = min(1.0, count_cores() / FULL_CORE_COUNT)
     rate = "unlimited" if case.megabits is None else f"{case.megabits * core_fraction:g}Mbit"
     flags = merge_flags(f"{case.flags} --link-rate {rate}", options.extra_flags)
-    if case.faults:
+    targets = {}
+    if any("{" in fault for fault in case.faults):
         targets = select_fault_targets(
             options.get_program(), tuple(flags), options.output_directory
         )
-        flags += [f"--fault={fault.format(**targets)}" for fault in case.faults]
+    flags += [f"--fault={fault.format(**targets)}" for fault in case.faults]
     step_count = case.step_count if case.faults else options.step_count or case.step_count
     return [*flags, "--steps", str(step_count)]
 

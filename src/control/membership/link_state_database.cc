@@ -36,6 +36,8 @@ LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine
       live_ports_(states_.size()) {
   states_[machine].incarnation = incarnation;
   states_[machine].version = 1;
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link)
+    missing_link_count_ += topology.HasLink(link) ? 1 : 0;
 }
 
 LinkStateDatabase::Entry LinkStateDatabase::MakeEntry(LinkState state) {
@@ -138,6 +140,7 @@ void LinkStateDatabase::UpdateLiveLinks(MachineId machine) {
   for (Port port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine, port);
     if (IsLive(link) == (GetLiveSession(link) != 0)) continue;
+    missing_link_count_ += IsLive(link) ? 2 : -2;
     for (const LinkId end : {link, topology_.GetReverseLink(link)})
       live_ports_[GetSender(end)] ^= 1U << GetPort(end);
   }

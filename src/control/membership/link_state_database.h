@@ -58,6 +58,7 @@ class LinkStateDatabase {
   [[nodiscard]] bool IsLive(LinkId link) const {
     return ((live_ports_[GetSender(link)] >> GetPort(link)) & 1U) != 0;
   }
+  [[nodiscard]] bool HasAllLinks() const { return missing_link_count_ == 0; }
   // True if any link is suspected or on probation.
   [[nodiscard]] bool HasUnreliableLink() const { return !unreliable_machines_.IsEmpty(); }
   // Returns whether the sender of `link` no longer hears the other end.
@@ -123,9 +124,10 @@ class LinkStateDatabase {
   const Topology& topology_;
   const MachineId machine_;
   std::vector<Entry> states_;
-  // Both follow from the states, which are too large for a search to visit them all.
+  // These three follow from the states, which are too large for a search to visit them all.
   std::vector<std::uint8_t> live_ports_;
   MachineSet unreliable_machines_;
+  int missing_link_count_ = 0;               // The directed links that are not live.
   std::vector<HostAddress> host_addresses_;  // Per machine; empty on one host.
   std::vector<HostAddress> fenced_hosts_;    // From all states, without this machine's host.
   std::array<MachineSet, kPortCount> updated_machines_;

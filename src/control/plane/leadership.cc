@@ -21,13 +21,6 @@ constexpr int kStoreTimeoutFactor = 3;
 constexpr Duration kMinResignationTime = 5s;
 constexpr Duration kMaxResignationTime = 40s;
 
-bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states) {
-  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    if (topology.HasLink(link) && !link_states.IsLive(link)) return false;
-  }
-  return true;
-}
-
 bool HasOtherResignedMachine(const ClusterState& state) {
   return std::ranges::any_of(state.link_states.FindComponent().ToVector(), [&](MachineId machine) {
     return machine != state.machine && state.link_states.GetState(machine).has_resigned;
@@ -116,7 +109,7 @@ void Leadership::EvaluateLinkStates() {
   // The states of a starting cluster change all the time, and each search visits all machines.
   const bool is_starting = state_.record.epoch == 0;
   if (is_starting && now_ < last_search_time_ + kMaxLinkStateWait &&
-      !HasAllLinks(state_.config.topology, state_.link_states)) {
+      !state_.link_states.HasAllLinks()) {
     evaluation_time_ = last_search_time_ + kMaxLinkStateWait;
     return;
   }
@@ -137,7 +130,7 @@ void Leadership::EvaluateLinkStates() {
   }
   if (!is_candidate && !must_check_store_) return;
   Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
-  if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
+  if (!state_.is_member && !state_.link_states.HasAllLinks()) {
     read_time = std::max(read_time, last_change_time_ + kMaxLinkStateWait);
   }
   // A candidate without a quorum checks whether the membership has changed. Starting machines are

@@ -8,6 +8,7 @@ constexpr Duration kFloodInterval = std::chrono::milliseconds(2);
 // Each version of a state reaches all machines. So a starting machine waits for its other links,
 // after each one for this time per machine of the cluster. Measurements: journal/scale-4096.md.
 constexpr Duration kLinkWaitPerMachine = std::chrono::microseconds(500);
+constexpr int kMaxStartFloodCount = 32;  // In that time.
 
 // Returns whether over a third of the other links that leave this machine's host are slow.
 bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
@@ -125,6 +126,8 @@ void LinkStateFlooder::ScheduleFlood() {
   flood_time_ = last_flood_time_ + kFloodInterval;
   if (state_.record.epoch != 0) return;
   const Topology& topology = state_.config.topology;
+  const Duration link_wait = kLinkWaitPerMachine * topology.GetMachineCount();
+  flood_time_ = std::max(flood_time_, last_flood_time_ + link_wait / kMaxStartFloodCount);
   for (Port port = 0; port < kPortCount; ++port) {
     if (topology.HasLink(MakeLinkId(state_.machine, port)) && !proven_ports_[port])
       flood_time_ = std::max(flood_time_, link_wait_end_);

@@ -100,7 +100,9 @@ std::vector<std::optional<NodeReport>> NodeProbe::ExchangeMessages(
       reports[machine] = ReceiveReport(connections_[machine], request.request_id);
       return reports[machine] || !connections_[machine].IsOpen();
     });
-    if (checks_pause) pause_check_time = ReadClock() + kPauseCheckInterval;
+    // A check reads two files for each machine.
+    if (checks_pause)
+      pause_check_time = ReadClock() + kPauseCheckInterval * (1 + pending.size() / 64);
   }
   return reports;
 }
