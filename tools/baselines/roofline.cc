@@ -13,6 +13,7 @@
 #include <future>
 #include <optional>
 
+#include "base/huge_pages.h"
 #include "base/types.h"
 #include "io/clock.h"
 #include "io/file_descriptor.h"
@@ -117,8 +118,10 @@ double MeasureCopies(int thread_count, std::size_t buffer_bytes) {
 // Each thread fills an allocated file with direct writes, and syncs it as often as a large step
 // would.
 double MeasureDisk(const std::string& directory) {
-  struct alignas(4096) Block : std::array<std::uint8_t, kDiskWriteBytes> {};
-  const auto block = std::make_unique<Block>();
+  // Like a node's, the memory is physically contiguous, which can double the rate.
+  struct alignas(kHugePageBytes) Block : std::array<std::uint8_t, 2 * kHugePageBytes> {};
+  const auto block = std::make_unique_for_overwrite<Block>();
+  AdviseHugePages(*block);
   std::ranges::generate(*block, [state = 1U]() mutable { return (state *= 2654435761U) >> 24U; });
   std::array<FileDescriptor, kDiskThreadCount> files;
   for (FileDescriptor& file : files) {
@@ -133,7 +136,8 @@ double MeasureDisk(const std::string& directory) {
       constexpr std::size_t kBytesPerSync = 32 << 20;
       if (size == kMaxFileBytes) return std::nullopt;
       for (const std::size_t end = size + kBytesPerSync; size < end;) {
-        size += CheckSystemCall(write(file, block.get(), sizeof(Block)), "write in {}", directory);
+        size +=
+            CheckSystemCall(write(file, block.get(), kDiskWriteBytes), "write in {}", directory);
       }
       CheckSystemCall(fdatasync(file), "sync a file in {}", directory);
       return kBytesPerSync;

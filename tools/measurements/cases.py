@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from fault_tails.faults import FAULTS
 from fault_tails.scenario import WORKLOADS
 
+FAST_LINK_FLAGS = "--hidden 7168 --optimize 0 --retain-steps 2"
 FAULT_STEP = 3
 FAULT_STEP_COUNT = 6
 RECOVERY_STEP = 5
@@ -135,8 +136,13 @@ def list_speed_cases() -> Iterator[BenchCase]:
     yield BenchCase("memory/incast", "--workload incast", 400, 3)
     yield BenchCase("memory/10x10x10_hidden_256", "--torus 10x10x10 --hidden 256", 50, 5)
     yield BenchCase("long/reference", "", 50, 1000)
-    for megabits in (25, 40, 50, 60, 70, 80, 90, 100, 150, 200):
-        yield BenchCase(f"rate/{megabits}", "", megabits, 10)
+    for machine_count, flags, rates in (
+        (8, f"{FAST_LINK_FLAGS} --torus 2x2x2 --tokens 4096", (500, 1000, 1500, 2000, 3000, 4000)),
+        (27, f"{FAST_LINK_FLAGS} --torus 3x3x3 --tokens 512", (100, 200, 300, 400, 600, 800)),
+        (512, "--optimize 0", (25, 40, 50, 60, 70, 80, 100, 150, 200)),
+    ):
+        for megabits in rates:
+            yield BenchCase(f"rate/{machine_count}/{megabits}", flags, megabits, 10)
 
 
 def list_scale_cases() -> Iterator[BenchCase]:

@@ -49,12 +49,15 @@ def format_number(value: float | None, digit_count: int = 3) -> str:
 
 def format_speed(report: Report) -> str:
     summary = report["summary"]
+    link_seconds = summary["busiest_link_seconds_p50"]
+    link_ratio = summary["step_seconds_p99"] / link_seconds if link_seconds else None
     return (
         f"step p50 {summary['step_seconds_p50']:.4f} p99 {summary['step_seconds_p99']:.4f}"
         f" sum {summary['step_seconds_total']:.3f} s"
         f" | time ratio p50 {format_number(summary['time_ratio_p50'])}"
         f" p99 {format_number(summary['time_ratio_p99'])}"
         f" sum {format_number(summary['time_ratio_total'])}"
+        f" | p99/busiest link {format_number(link_ratio)}"
         f" | load max {format_number(summary['load_ratio_max'])}"
         f" | {summary['tokens_per_second']:.0f} tokens/s"
         f" {summary['link_bytes_per_second'] / 1e9:.1f} GB/s"

@@ -4,10 +4,9 @@ import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from .cases import BenchCase, Case, TailCase
+from .cases import FAST_LINK_FLAGS, BenchCase, Case, TailCase
 from .runner import CaseResult, Report, count_cores
 
-FAST_LINK_FLAGS = "--hidden 7168 --optimize 0 --retain-steps 2"
 LAYER_COUNT = 58
 DECODE_FLAGS = f"--layers {LAYER_COUNT} --pipelined --expert-mode client --optimize 0 --hidden 7168"
 REBALANCED_STEP = 8  # The rebalancer has placed the replicas before this step.

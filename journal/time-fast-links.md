@@ -1,0 +1,78 @@
+# Where the time of a step on fast links goes
+
+All figures are from real processes at hidden size 7168, with FP8 tokens, two synced copies and every token verified. *Fast*, *client* and *ring* are `short/fast`, `short/fast_client` and `short/ring_10gbit`, with 6 or 8 steps.
+The *quiet host* has 32 vCPUs of Zen 3 with AVX2, and ran nothing else. Its hypervisor withheld 4 to 95% as much CPU time as a run used, which made the same binary up to twice as slow, so only neighboring runs compare.
+The *busy host* has 32 vCPUs of Zen 5 at a load average of 30 to 200, where only CPU times and counts mean something.
+
+## Time and limit, at commit 2c857e93
+
+Quiet host. `scripts/measure roofline` gave 46 GB/s for Unix sockets, 40 GB/s for copies in memory and 2.3 GB/s for the disk, from small pages. [Huge pages](backups-on-data-threads.md#the-disks-roofline) gave 4.2 GB/s.
+
+| ms | Fast | Client | Ring |
+|---|---|---|---|
+| Median step, in the three runs with the least stolen time | 316-357 | 556-657 | 212-224 |
+| Sockets: 120 kB a token; at most 131 kB on the ring | 85 | 85 | 47 |
+| Experts and sums: `numeric_benchmark` times 8 terms, 3 merges and a rounding, on 32 cores | 67 | 67 | 33 |
+| Copies that the interface needs: the batch and the results, and with a worker 174 kB of rows and terms | 18 | 160 | 9 |
+| **Limit of the CPUs: the sum of those** | **170** | **312** | 89 |
+| The disk, which works meanwhile | 152 | 152 | 76 |
+| **The busiest link** | | | **109** |
+| Step over limit | 1.9-2.1 | 1.8-2.1 | 1.9-2.1 |
+
+Milliseconds after the submission at which half of the machines, 90% and the last one had finished each phase, from `bench --timeline`. With 8 machines, the 90% are the last.
+
+| | Started | All sums received | Copies synced | Acknowledged |
+|---|---|---|---|---|
+| Fast, median | 19, 28, 28 | 359, 360, 360 | 370, 370, 370 | 373 |
+| Fast, first and slowest | 53, 63, 63 | 450, 451, 451 | 462, 462, 462 | 465 |
+| Client, median | 12, 28, 28 | 669, 670, 670 | 672, 672, 672 | 675 |
+| Client, first and slowest | 44, 47, 47 | 946, 949, 949 | 952, 952, 952 | 955 |
+| Ring, median | 9, 14, 14 | 210, 211, 211 | 215, 215, 215 | 219 |
+| Ring, first and slowest | 27, 29, 29 | 290, 291, 291 | 299, 299, 299 | 303 |
+
+| Data threads in the median step | Computing | Waiting for a CPU | Sending | Disk | Waiting for sums | Commit |
+|---|---|---|---|---|---|---|
+| Fast | 60% | 11% | 8% | 2% | 18% | 1% |
+| Client | 37% | 22% | 14% | 0% | 27% | 0% |
+| Ring | 60% | 7% | 10% | 0% | 21% | 2% |
+
+There is no tail: all sources finish within 1 ms, since each token needs most machines and the links send the late sources' tokens first. The 32 data threads of a fast step ran for 207-248 ms each, and the four planes
+ended within 26 ms. So neither a hot machine nor the static division of a batch is the limit.
+
+CPU microseconds a token, from `perf`. The ring's run had much stolen time.
+
+| | Fast | Client | Ring | 3x3x3, client |
+|---|---|---|---|---|
+| The expert | 41 | 47 | 49 | 57 |
+| Sums; weighting | 45 | 52; 22 | 60 | 68; 23 |
+| Socket calls, with the wake-ups that they cause | 47 | 80 | 63 | 153 |
+| Sleeping, polling and the other wake-ups | 9 | 58 | 35 | 115 |
+| Copies in user space | 29 | 63 | 32 | 69 |
+| Hashes; codec | 14; 4 | 18; 5 | 15; 42 | 27; 5 |
+| The rest, in hundreds of functions | 41 | 109 | 79 | 167 |
+| **Total; busy cores** | **230; 23** | **454; 21** | **375; 14** | **684; 19** |
+
+## What did not help
+
+Quiet host, median step in ms, in the two rounds with the least stolen time. `experiments/fast_link_options.patch` has the switches, for that commit.
+
+| Option | Fast | Client |
+|---|---|---|
+| Unchanged | 423, 316 | 657, 556 |
+| Each data thread pinned to a CPU, by machine; by plane | 478, 294; 435, 360 | 679, 598; 686, 586 |
+| Yielding for 2 ms before a sleep; also pinned | 431, 396; 669, 351 | Pinned: 756, 552 |
+| Pinned, yielding, and a quarter of the window, to stay in the cache | 726, 401 | |
+| Wake-ups that preempt, without `SCHED_BATCH` | 414, 384 | 673, 570 |
+| Twice the window | 428, 320 | 787, 673 |
+| Reads of 256 KiB; sending after each read | 432, 307; 445, 317 | |
+| Ordinary stores into the link queues | 443, 340 | |
+| Batches of 256 KiB for the experts | | 645, 627 |
+| No copies and no commit, `--no-durable` | 314, 239 | |
+
+On the busy host, 16 or 32 concurrent calls of the experts instead of 8 took 539-557 ms instead of 487-498. Windows of 0.5 and 0.75 MiB were slower than 1 MiB.
+
+Wrong guesses:
+
+- **Idle cores mean bad placement.** A third of the CPUs is idle while threads wait for one, but pinning gains nothing. A pinned or polling thread cannot leave a vCPU that the hypervisor has stopped.
+- **The worker's one call a rank is the limit.** Its CPU time suggested so, but more calls were slower.
+- **Sockets that are full cause the client case's copying sends.** They are more likely frames below 16 KiB: each batch of replies starts a small round on four planes.
