@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -52,3 +53,51 @@ def test_other_job_overtakes_the_queued_rows_of_a_large_one(priority, token_coun
 def test_unknown_priority_is_rejected():
     with pytest.raises(hulmesh.InvalidArgument, match="priority='urgent'"):
         hulmesh.connect("absent", priority="urgent")
+
+
+def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other():
+    is_blocked, has_first_output, is_stopped = (threading.Event() for _ in range(3))
+    may_continue = threading.Event()
+
+    def run_experts(layer, experts, row_counts, rows):
+        if layer == 0:
+            is_blocked.set()
+            may_continue.wait()
+        assert layer != 2 or has_first_output.wait(20)
+        time.sleep(0.005 if has_first_output.is_set() else 0)
+        return rows
+
+    def repeat_layer(client):
+        while not is_stopped.is_set():
+            client.exchange(batches, 1)
+
+    with (
+        start_small_cluster("1x1x1", expert_mode="client", layers=8, copies=1) as cluster,
+        cluster.connect(batched_expert_fn=run_experts) as worker,
+        cluster.connect(durable=False) as behind,
+        cluster.connect(durable=False) as ahead,
+        ThreadPoolExecutor() as pool,
+    ):
+        batches = make_batches(worker, 1)
+        for client in (worker, behind, ahead):
+            client.exchange(batches, 1)
+        # With few rows, this long call would make the worker limit its batches to one job.
+        worker.submit(make_batches(worker, 1000), 0)
+        is_blocked.wait()
+        steps = []
+        for client, layer in ((behind, 1), (ahead, 2)):
+            steps.append(client.submit(batches, layer))
+            time.sleep(1)
+        may_continue.set()
+        steps[0].result()
+        has_first_output.set()
+        steps[1].result()
+
+        futures = [pool.submit(repeat_layer, client) for client in (worker, behind)]
+        try:
+            for _ in range(20):
+                ahead.exchange(batches, 2)
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()

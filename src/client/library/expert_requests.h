@@ -58,7 +58,8 @@ class ExpertRequests {
   [[nodiscard]] std::span<const Slot> GetSlots() const { return slots_; }
   // Of the rows of all slots.
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
-  // These two are those of the first request.
+  // These three are those of the first request.
+  [[nodiscard]] int GetLayer() const { return slots_.empty() ? 0 : slots_.front().layer; }
   [[nodiscard]] JobId GetJob() const { return job_; }
   [[nodiscard]] bool HasHighPriority() const { return has_high_priority_; }
   // Returns std::nullopt unless all requests have the same one.

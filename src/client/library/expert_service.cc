@@ -11,6 +11,7 @@ constexpr std::size_t kMaxBatchBytes = 64 << 20;
 // times that, since a preempted one says nothing. Measurements: journal/small-step-scheduling.md.
 constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
+constexpr int kMaxSkipCount = 2;  // Without it, jobs that stay at one layer could starve others.
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 
@@ -58,7 +59,7 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
       grouped_function_(options.grouped_expert_function),
       connections_(connections),
       calls_(calls),
-      ranks_(group.ranks.size()),
+      ranks_(group.ranks.size(), Rank{LayerOrder(group.settings.layer_count)}),
       free_call_count_(SelectConcurrency(group, options)) {
   if (!group.session.client.serves_experts) return;
   connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
@@ -78,6 +79,8 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
   for (ExpertRequests& requests : request_sets) {
     rank.queued_slot_count += requests.GetSlots().size();
     rank.turns.RecordArrival(requests.GetJob());
+    if (!requests.HasHighPriority())
+      rank.layers.RecordArrival(requests.GetJob(), requests.GetLayer());
     rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
   }
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
@@ -169,15 +172,33 @@ void ExpertService::RunWatchdog(const std::stop_token& stop) {
   }
 }
 
+std::optional<int> ExpertService::SelectLayer(const Rank& rank) {
+  if (!rank.layers.HasSeveralLayers()) return std::nullopt;
+  std::optional<std::pair<int, int>> first;
+  for (const auto& [generation, requests, lease, skip_count] : rank.requests) {
+    if (requests.HasHighPriority()) return std::nullopt;
+    const int layer = requests.GetLayer();
+    const std::pair key(skip_count < kMaxSkipCount ? rank.layers.GetLead(layer) : -skip_count,
+                        layer);
+    first = std::min(first.value_or(key), key);
+  }
+  return first ? std::optional(first->second) : std::nullopt;
+}
+
 std::size_t ExpertService::SelectTurn(Rank& rank) {
   std::deque<QueuedRequests>& queue = rank.requests;
   if (!rank.turns.IsShared()) return queue.size();
   std::vector<WorkerTurns::RequestSet> sets;
   sets.reserve(queue.size());
-  for (const auto& [generation, requests, lease] : queue)
+  for (const auto& [generation, requests, lease, skip_count] : queue)
     sets.push_back({requests.GetJob(), requests.HasHighPriority(), requests.GetSlots().size()});
   std::vector<std::size_t> batch = rank.turns.SelectBatch(sets, policy_.GetTurnRowCount());
   std::ranges::sort(batch);
+  if (const std::optional<int> layer = SelectLayer(rank); layer && batch.size() == queue.size()) {
+    std::erase_if(batch,
+                  [&](std::size_t index) { return queue[index].requests.GetLayer() != layer; });
+    for (QueuedRequests& queued : queue) ++queued.skip_count;
+  }
   for (std::size_t position = 0; position < batch.size(); ++position) {
     const auto selected = queue.begin() + static_cast<std::ptrdiff_t>(batch[position]);
     std::rotate(queue.begin() + static_cast<std::ptrdiff_t>(position), selected, selected + 1);
@@ -207,6 +228,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       continue;
     }
     const std::size_t turn_set_count = SelectTurn(rank);
+    rank.layers.RecordBatch();
     workspace.rank = &rank;
     workspace.cancellation_count = cancellation_count_;
     workspace.connection = &connections_[rank_index];
@@ -258,7 +280,13 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
 }
 
 void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
+  // A job waits for those behind it, so the one that is furthest behind does not wait.
   const auto get_wait = [&] {
+    if (const std::optional<int> layer = SelectLayer(rank)) {
+      const double count =
+          rank.layers.ComputeRearRatio(*layer) * static_cast<double>(rank.queued_slot_count);
+      return policy_.GetWait(rank.queued_slot_count, static_cast<std::size_t>(count));
+    }
     return policy_.GetWait(rank.queued_slot_count, rank.remaining_slots.count);
   };
   // Another rank can use the call meanwhile.
@@ -270,8 +298,10 @@ void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   if (CanStartCall()) connections_.RequestTaskCall();
   for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
     const std::size_t slot_count = rank.queued_slot_count;
-    const Duration quiet_period = policy_.GetQuietPeriod(slot_count, rank.remaining_slots.count,
-                                                         rank.remaining_slots.awaits_source);
+    const Duration quiet_period =
+        SelectLayer(rank) ? wait
+                          : policy_.GetQuietPeriod(slot_count, rank.remaining_slots.count,
+                                                   rank.remaining_slots.awaits_source);
     const auto has_requests = [&] {
       return rank.queued_slot_count != slot_count || has_other_work();
     };

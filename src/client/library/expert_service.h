@@ -5,12 +5,14 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <vector>
 
 #include "base/adaptive_mutex.h"
 #include "client/library/batch_wait_policy.h"
 #include "client/library/connection_pool.h"
+#include "client/library/layer_order.h"
 #include "client/library/worker_calls.h"
 #include "client/library/worker_turns.h"
 
@@ -45,9 +47,11 @@ class ExpertService {
     std::uint64_t connection_generation = 0;  // A reply is valid only on that connection.
     ExpertRequests requests;
     Lease lease;
+    int skip_count = 0;  // Of batches that a layer behind this one has taken.
   };
 
   struct Rank {
+    LayerOrder layers;  // Of the jobs of normal priority.
     std::deque<QueuedRequests> requests;
     std::size_t queued_slot_count = 0;
     WorkerTurns turns;
@@ -69,6 +73,9 @@ class ExpertService {
   void WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
   // Moves the requests that have the turn to the front of the rank's, and returns their count.
   [[nodiscard]] std::size_t SelectTurn(Rank& rank);
+  // Returns the queued layer that is next, or nothing if the layers are no reason to divide the
+  // rank's requests.
+  [[nodiscard]] static std::optional<int> SelectLayer(const Rank& rank);
   [[nodiscard]] bool CanStartCall() const {
     return !waiting_ranks_.empty() && free_call_count_ > 0;
   }
