@@ -24,6 +24,7 @@ PROGRAM, HOST_COUNT, CHANGES = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
 NETWORK = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
 HOSTS = range(HOST_COUNT)
 OBSERVER = HOST_COUNT - 1
+DEFERRED_HOST = OBSERVER - 1 if "grow" in CHANGES else None
 temporary = tempfile.TemporaryDirectory(prefix="hulmesh-")
 root = Path(temporary.name)
 keys = root / "keys"
@@ -43,6 +44,8 @@ def run_everywhere(*arguments: object) -> None:
 def create_host(host: int) -> None:
     path = root / f"hosts{host}"
     marks = ["etcd" if index < 3 else "" for index in HOSTS]
+    if DEFERRED_HOST is not None:
+        marks[DEFERRED_HOST] = "deferred"
     path.write_text("".join(f"{i} {NETWORK}.{addresses[i]} {marks[i]}\n" for i in HOSTS))
     flags = (f"--torus={HOST_COUNT}x2x2", "--experts=8", "--hidden=64", "--link-rate=unlimited")
     if HOST_COUNT % 16 == 0:
@@ -85,12 +88,15 @@ ACTIONS = {
     "spare": lambda: restart_host(has_spare=True),
     "move": lambda: run_command(3, "move-etcd", f"--member={find_leader()[0]}"),
     "rotate": rotate_credentials,
+    "grow": lambda: create_host(DEFERRED_HOST),
+    "limit": lambda: run_command(0, "configure", "--link-rate=1Gbit", "--retain-steps=64"),
+    "unlimit": lambda: run_command(0, "configure", "--link-rate=unlimited", "--retain-steps=8"),
 }
 
 create_credentials()
 try:
     with ThreadPoolExecutor(HOST_COUNT) as pool:
-        list(pool.map(create_host, HOSTS))
+        list(pool.map(create_host, set(HOSTS) - {DEFERRED_HOST}))
         rank = int(next((root / str(OBSERVER) / "machines").glob("[0-9]*")).name)
         generator = np.random.default_rng(1)
         x = reference.round_to_bf16(generator.standard_normal((8, 64)))
@@ -107,7 +113,7 @@ try:
                     seconds.append(time.monotonic() - step_start)
                 action.result()
                 print(
-                    f"{change}: {time.monotonic() - start:.1f} s, {len(seconds)} steps, median "
+                    f"{change}: {time.monotonic() - start:.2f} s, {len(seconds)} steps, median "
                     f"{np.median(seconds) * 1000:.1f} ms, longest {max(seconds) * 1000:.0f} ms"
                 )
 finally:

@@ -25,7 +25,7 @@ On 12 machines of three loopback hosts under other load, the step after a kill o
 
 If the first candidate's host reaches only one member, another host takes over after 3.3 to 3.5 s.
 
-One answer suffices in two cases: the member's list has no other, as after `recover`; or a second member has returned a wrong checksum and the third has failed.
+One answer suffices in two cases: the member's list has no other, as after `recover`; or a second member has returned a wrong checksum or its own mark (below), and the third has failed.
 If two members differ and the third is down, reads wait. A host that reaches only one member of three cannot read either, and so cannot become the root.
 
 The blocking gateway compares the records of hosts and settings in the same way, without revisions, since they rarely change. It accepts one answer if no other member answers,

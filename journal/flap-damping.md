@@ -67,4 +67,4 @@ At 300 ms, `status` took 5 to 13 s, most after a pause of etcd's leader had ende
 which makes that test say nothing. It now stops there.
 
 While the leader is paused, etcd's own election took up to about 7 s, during which `status` rightly says that etcd has no quorum. The root resigns after 3 s, and a candidate needs longer than that to connect to three members and read.
-After the first resignation, the others therefore wait 9 s. The successor took 5.4 s, and the slowest step 10 s. `status` took 1 to 7 s on two cores. `up` still takes 30 to 70 s at that round trip; I did not trace that.
+After the first resignation, the others therefore wait 9 s. The successor took 5.4 s, and the slowest step 10 s. `status` took 1 to 7 s on two cores. `up` took 30 to 70 s at that round trip; see [the trace](start-at-long-round-trips.md).

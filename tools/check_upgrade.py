@@ -3,11 +3,13 @@
 Usage: /usr/bin/python3 tools/check_upgrade.py COMMIT...
 Each commit is built in build-COMMIT; a build directory can take its place. Its program and client
 write a cluster on one host and one on three, with a dead machine and a changed placement. The
-current ones must find all of it.
+current ones must find all of it, and a host that then loses its disk must rejoin with its first
+command, although defaults have changed.
 """
 
 import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -93,6 +95,19 @@ def run_cluster(build: Path, host_flags: dict[Path, list[str]], script: str, rec
             run_command(program, "down", "--state-dir", directory)
 
 
+def check_rebuilt_host(host_flags: dict[Path, list[str]]) -> None:
+    program = ROOT / "build/bin/hulmesh"
+    *others, rebuilt = host_flags
+    shutil.rmtree(rebuilt)
+    try:
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda path: run_command(program, "up", "--state-dir", path), others))
+        run_command(program, "up", "--state-dir", rebuilt, *host_flags[rebuilt])  # Needs all links.
+    finally:
+        for directory in host_flags:
+            run_command(program, "down", "--state-dir", directory)
+
+
 def check_upgrade(old_build: Path, host_names: str, parent: Path) -> None:
     host_flags = {parent / name: CLUSTER_FLAGS.split() for name in host_names}
     if len(host_names) > 1:
@@ -110,6 +125,8 @@ def check_upgrade(old_build: Path, host_names: str, parent: Path) -> None:
     record = parent / "results.npz"
     run_cluster(old_build, host_flags, OLD_CLIENT, record)
     run_cluster(ROOT / "build", {directory: [] for directory in host_flags}, NEW_CLIENT, record)
+    if len(host_names) > 1:
+        check_rebuilt_host(host_flags)
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-# JB81: a timeout names distant machines, not the late rank (open)
+# JB81: a timeout names distant machines, not the late rank
 
 ## Found by
 
@@ -14,17 +14,17 @@ The root asks all members for their progress in the last tenth of the call's tim
 
 ## Fix
 
-None; the bug is open.
+The root keeps each machine's latest answer to any inquiry on the call, also one that comes late. The first inquiry is at half of the timeout, within 1 to 3 s. If no answer to the last inquiry names a late rank, and a silent
+machine's latest one does, the message names that rank and says that the answer may be old.
 
 ## Failed attempts
 
-None was built. An earlier inquiry fails steps that would finish within their timeout. A longer one ends after the client's deadline, so the caller gets `OutcomeUnknown` instead of a definite failure.
-The answers to the periodic inquiry on a slow call arrive in time, but are up to 3 s old, and can name a rank that has submitted since.
+None was built. An earlier last inquiry fails steps that would finish within their timeout. A longer one ends after the client's deadline, so the caller gets `OutcomeUnknown` instead of a definite failure.
 
 ## Cost
 
-None.
+One more inquiry for a call that takes over 1 s and half of a timeout below 6 s. The named rank may have submitted since. A round trip above half of the timeout still leaves only the machines' names.
 
 ## Test
 
-`test_timeout_names_a_distant_late_rank` in `tests/client/test_timeout_diagnosis.py`, an expected failure.
+`test_timeout_names_a_distant_late_rank` in `tests/client/test_timeout_diagnosis.py`.

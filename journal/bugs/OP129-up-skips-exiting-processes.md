@@ -20,10 +20,11 @@ Directly after a SIGKILL of a host's processes, `up` fails with "machine N exite
 
 A killed process that cannot exit, as on a stalled disk, delays `up` by 10 s, and then counts as running as before.
 
-## What remains
+## Signals that take effect later
 
-`up` still fails directly after a SIGKILL in a child PID namespace, and while an etcd member shuts down after a SIGTERM. No test shows these.
+Nothing in `/proc` shows that an etcd member shuts down after a SIGTERM, or that a container is about to end. So `up` also starts again if it fails and a process that ran before it has ended. `down` first changes the time of
+`cluster.json`, and `up` then does not undo it. Waiting for a closed port was rejected: etcd handles the signal some time after it is sent. `up --no-wait` still skips such a process.
 
 ## Test
 
-`test_up_restarts_processes_that_are_still_exiting` in `tests/operations/test_cluster_lifecycle.py`. It is skipped if `up` fails after more than 10 s, as it can on an overloaded CPU.
+`test_up_restarts_processes_that_are_still_exiting` in `tests/operations/test_cluster_lifecycle.py`. It is skipped if `up` fails after more than 10 s, as it can on an overloaded CPU. `test_up_restarts_a_process_that_ends_while_it_waits` and `test_up_does_not_undo_a_concurrent_down`.

@@ -20,9 +20,11 @@ That left a flipped bit in a value of an earlier release, or in a key, which mak
 or a new state directory missed the retention setting. So a read now needs the same answer from two members, and a starting member
 compares its hash with another's. The status names the member that differs, and the command that repairs it. See [the design](../etcd-corruption.md).
 
+Each query of a read also returns the marks of corrupt members. A member that has its own mark gets no vote, so the one other member that answers suffices, and the receiver of its snapshot cannot outvote the third with it.
+
 ## Cost
 
-16 bytes a value, one more read in each transaction, and three requests for each read. While a member with a corrupt key and one other are the only two, no root can take over.
+16 bytes a value, one more read in each transaction, and three requests for each read. While an unmarked member with a corrupt key and one other are the only two, no root can take over: nothing says which is right. Beside a marked member and a paused one, a read waits 3 s for the latter.
 
 ## Test
 

@@ -20,7 +20,7 @@ Requiring only the former would forbid draining a dead host, and only the latter
 
 ## Cost
 
-A dead machine cannot be drained while any result is lost.
+A dead machine cannot be drained while any result is lost. `drain` first waited for its whole timeout then. It now fails at once and names the count, since a result counts as lost only after a search of the non-members.
 
 ## Test
 

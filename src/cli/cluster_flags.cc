@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "topology/placement_file.h"
 #include "topology/redundancy_rule.h"
+#include "topology/text_parsing.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -36,6 +37,19 @@ bool HaveEqualReplicaCounts(const ClusterConfig& left, const ClusterConfig& righ
 }
 
 }  // namespace
+
+MachineSet ParseMachineRanges(const std::vector<std::string>& texts, const ClusterConfig& config) {
+  MachineSet machines;
+  for (const std::string& text : texts) {
+    const auto range = ParseRange<MachineId>(text);
+    if (!range || range->second >= config.GetMachineCount()) {
+      throw InvalidArgument(fmt::format("--machines {} is not a machine or a range within 0-{}",
+                                        text, config.GetMachineCount() - 1));
+    }
+    for (int machine = range->first; machine <= range->second; ++machine) machines.Insert(machine);
+  }
+  return machines;
+}
 
 template <typename Value, typename Apply>
 CLI::Option* ClusterFlags::AddFlag(CLI::App& command, const std::string& name, Value default_value,

@@ -10,6 +10,10 @@
 
 namespace hulmesh {
 
+// Parses the values of --machines, such as "7" or "12-15". Throws InvalidArgument.
+[[nodiscard]] MachineSet ParseMachineRanges(const std::vector<std::string>& texts,
+                                            const ClusterConfig& config);
+
 // The options that describe a cluster. The object must outlive the parsing of the command line.
 class ClusterFlags {
  public:

@@ -1,11 +1,10 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <thread>
 
 #include "base/check.h"
 #include "cli/command_registry.h"
-#include "io/clock.h"
+#include "io/retry.h"
 #include "operations/cluster/cluster_guard.h"
 #include "operations/monitor/stop_effects.h"
 
@@ -15,7 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Timeout kStatusTimeout{2};
-constexpr Duration kPollInterval = 100ms;
 
 struct DownArguments {
   std::filesystem::path state_directory;
@@ -38,14 +36,13 @@ void PrepareStop(const StateDirectory& state_directory, const DownArguments& arg
   if (!requires_safety && LoadDeployment(state_directory).host_ips.size() == 1) return;
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const Time start = ReadClock();
-  Snapshot snapshot = TakeSnapshot(state_directory, kStatusTimeout);
-  std::vector<std::string> effects =
-      ListStopEffects(snapshot, requires_safety && arguments.removes_files);
-  while (requires_safety && !effects.empty() && ReadClock() < start + GetRetryTimeout(snapshot)) {
-    std::this_thread::sleep_for(kPollInterval);
+  Snapshot snapshot;
+  std::vector<std::string> effects;
+  RetryUntil(kNever, [&] {
     snapshot = TakeSnapshot(state_directory, kStatusTimeout);
     effects = ListStopEffects(snapshot, requires_safety && arguments.removes_files);
-  }
+    return !requires_safety || effects.empty() || ReadClock() >= start + GetRetryTimeout(snapshot);
+  });
   Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
                  fmt::join(effects, "; "));
   for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);

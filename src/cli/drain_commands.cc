@@ -4,12 +4,12 @@
 #include <memory>
 #include <thread>
 
+#include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
 #include "cli/placement_change.h"
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/stop_effects.h"
 #include "placer/placement_repair.h"
-#include "topology/text_parsing.h"
 
 namespace hulmesh {
 namespace {
@@ -115,15 +115,7 @@ class Drainer {
         if (GetHostIndex(config, machine) == host_index_) machines_.Insert(machine);
       }
     }
-    for (const std::string& text : options_.machine_ranges) {
-      const auto range = ParseRange<MachineId>(text);
-      if (!range || range->second >= config.GetMachineCount()) {
-        throw InvalidArgument(fmt::format("--machines {} is not a machine or a range within 0-{}",
-                                          text, config.GetMachineCount() - 1));
-      }
-      for (int machine = range->first; machine <= range->second; ++machine)
-        machines_.Insert(machine);
-    }
+    machines_ = machines_ | ParseMachineRanges(options_.machine_ranges, config);
   }
 
   void CheckRemainingMachines() const {

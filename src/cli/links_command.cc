@@ -50,9 +50,13 @@ void PrintTable(const ClusterConfig& config, const std::vector<MeasuredLink>& li
 
 int RunMeasure(const MeasureArguments& arguments) {
   const ClusterConfig config = QueryClusterConfig(arguments.state_directory);
-  const std::vector<MeasuredLink> links =
+  std::vector<MeasuredLink> links =
       MeasureLinks(arguments.state_directory,
                    std::chrono::round<Duration>(std::chrono::duration<double>(arguments.seconds)));
+  std::erase_if(links, [&](const MeasuredLink& each) {
+    return config.deferred_machines.Contains(GetSender(each.link)) ||
+           config.deferred_machines.Contains(config.topology.GetEndpoint(each.link).machine);
+  });
   if (arguments.use_json) {
     PrintJson(config.topology, links);
   } else {

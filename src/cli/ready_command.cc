@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
 #include "operations/cluster/node_probe.h"
 
@@ -9,7 +10,7 @@ namespace {
 
 struct ReadyArguments {
   std::filesystem::path state_directory;
-  std::vector<MachineId> machines;
+  std::vector<std::string> machine_ranges;
   double timeout_seconds = 1;
 };
 
@@ -18,8 +19,11 @@ int RunReady(const ReadyArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   NodeProbe probe(state_directory);
   const std::vector<MachineId> local_machines = ListLocalMachines(state_directory);
-  const std::vector<MachineId>& machines =
-      arguments.machines.empty() ? local_machines : arguments.machines;
+  const std::vector<MachineId> machines =
+      arguments.machine_ranges.empty()
+          ? local_machines
+          : ParseMachineRanges(arguments.machine_ranges, LoadClusterConfig(state_directory))
+                .ToVector();
   const MachineSet remote_machines = MachineSet(machines) - MachineSet(local_machines);
   Require(remote_machines.IsEmpty(), "machines {} are not on this host",
           remote_machines.ToString());
@@ -45,7 +49,9 @@ CommandRunner DefineReady(CLI::App& command) {
   command.footer("Example:\n  hulmesh ready --state-dir /srv/mesh --machine 5");
   const auto arguments = std::make_shared<ReadyArguments>();
   AddStateDirectoryOption(command, arguments->state_directory);
-  command.add_option("--machine", arguments->machines, "Only these machines")->delimiter(',');
+  command
+      .add_option("--machine,--machines", arguments->machine_ranges, "Only these, such as 5 or 0-3")
+      ->delimiter(',');
   command.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for their answers")
       ->check(CLI::Range(0.01, 3600.0));
   return [arguments] { return RunReady(*arguments); };

@@ -60,14 +60,17 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const UpArgum
 }
 
 // A script that repeats the first command reverts nothing, but its author should know that.
-void WarnOfOverriddenFlags(const StateDirectory& state_directory, const ClusterFlags& flags) {
+void WarnOfOverriddenFlags(const StateDirectory& state_directory, const ClusterFlags& flags,
+                           const ClusterConfig& requested_config) {
   const auto is_given = [&](const LiveSetting& setting) { return flags.WasGiven(setting.flag); };
   if (std::ranges::none_of(ListLiveSettings(), is_given)) return;
   const ClusterConfig initial_config = LoadClusterConfig(state_directory);
   const ClusterConfig config = QueryClusterConfig(state_directory);
   for (const LiveSetting& setting : ListLiveSettings()) {
     const std::string value = setting.format_value(config);
-    if (!is_given(setting) || value == setting.format_value(initial_config)) continue;
+    if (!is_given(setting) || value == setting.format_value(initial_config) ||
+        value == setting.format_value(requested_config))
+      continue;
     fmt::print(stderr, "hulmesh: warning: {} stays {}, as `hulmesh configure` has set it\n",
                setting.flag, value);
   }
@@ -98,7 +101,7 @@ int RunUp(const UpArguments& arguments) {
   const LaunchResult result = StartCluster(state_directory, config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
   if (options.last_stage == LaunchStage::kServing && !is_creation)
-    WarnOfOverriddenFlags(state_directory, arguments.cluster_flags);
+    WarnOfOverriddenFlags(state_directory, arguments.cluster_flags, config);
   if (!result.adopted_settings.empty()) {
     fmt::print("adopted the running cluster's {}\n", fmt::join(result.adopted_settings, ", "));
   }

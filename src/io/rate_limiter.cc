@@ -41,12 +41,8 @@ std::size_t RateLimiter::GetBudget(std::size_t queued_bytes, Time now) {
 void RateLimiter::RecordTransmission(std::size_t frame_bytes) {
   Bucket& bucket = *bucket_;
   const std::lock_guard lock(bucket.mutex);
-  const auto bytes = static_cast<double>(frame_bytes);
-  transmitted_bytes_ += frame_bytes;
   SetBacklog(backlog_bytes_ - std::min(backlog_bytes_, frame_bytes));
-  if (bucket.IsUnlimited()) return;
-  bucket.credit_bytes -= bytes;
-  busy_time_ += Seconds(bytes / bucket.bytes_per_second);
+  if (!bucket.IsUnlimited()) bucket.credit_bytes -= static_cast<double>(frame_bytes);
 }
 
 Time RateLimiter::GetNextTransmitTime() const {
@@ -61,10 +57,6 @@ Time RateLimiter::GetNextTransmitTime() const {
   return bucket.update_time +
          std::chrono::ceil<Duration>(Seconds(missing_bytes / bucket.bytes_per_second)) +
          Duration(1);
-}
-
-InterfaceCounters RateLimiter::GetCounters() const {
-  return {transmitted_bytes_, std::chrono::round<Duration>(busy_time_)};
 }
 
 void RateLimiter::SetBacklog(std::size_t byte_count) {

@@ -5,7 +5,6 @@
 #include <memory>
 #include <mutex>
 
-#include "base/interface_counters.h"
 #include "base/types.h"
 
 namespace hulmesh {
@@ -42,9 +41,6 @@ class RateLimiter {
   // Returns when a batch, or the whole backlog of the latest GetBudget, can go; kNever without one.
   [[nodiscard]] Time GetNextTransmitTime() const;
 
-  // The busy time is the time that the transmitted bytes occupy the wire.
-  [[nodiscard]] InterfaceCounters GetCounters() const;
-
  private:
   struct Bucket {
     [[nodiscard]] bool IsUnlimited() const { return bytes_per_second == 0; }
@@ -63,8 +59,6 @@ class RateLimiter {
 
   std::shared_ptr<Bucket> bucket_ = std::make_shared<Bucket>();
   std::size_t backlog_bytes_ = 0;
-  std::uint64_t transmitted_bytes_ = 0;
-  std::chrono::duration<double> busy_time_{};
 };
 
 }  // namespace hulmesh

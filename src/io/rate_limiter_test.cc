@@ -77,12 +77,12 @@ TEST(RateLimiterTest, NeverLeadsAnIdealWireByMoreThanTheBurst) {
   }
 }
 
-TEST(RateLimiterTest, BusyTimeRevealsTheActualRate) {
-  RateLimiter limiter(kRate, 0s);
-  limiter.SetRate(kRate / 10, 0s);
-  limiter.RecordTransmission(1000);
-  EXPECT_EQ(limiter.GetCounters().transmitted_bytes, 1000U);
-  EXPECT_EQ(limiter.GetCounters().busy_time, 10ms);
+TEST(RateLimiterTest, ChangesBetweenUnlimitedAndFinite) {
+  RateLimiter limiter(0, 0s);
+  limiter.SetRate(kRate, 1s);
+  EXPECT_EQ(limiter.GetBudget(1 << 20, 1s), 0U);
+  limiter.SetRate(0, 1s);
+  EXPECT_EQ(limiter.GetBudget(1 << 20, 1s), RateLimiter::kMaxBudgetBytes);
 }
 
 TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {

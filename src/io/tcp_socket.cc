@@ -141,13 +141,6 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
   setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
-std::string GetCongestionControl(const FileDescriptor& socket) {
-  std::array<char, 17> name{};  // TCP_CA_NAME_MAX of Linux, and a terminator.
-  socklen_t size = name.size() - 1;
-  getsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
-  return name.data();
-}
-
 FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
   FileDescriptor result = CreateSocket(address.ip, SOCK_DGRAM);
   // Linux's default queue sends this class ahead of the links' data.

@@ -43,7 +43,6 @@ void LimitUnsentBytes(const FileDescriptor& socket, int byte_count);
 
 // Has no effect if the kernel lacks `algorithm` or does not allow it to this user.
 void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm);
-[[nodiscard]] std::string GetCongestionControl(const FileDescriptor& socket);
 
 // Throws IoError, for example if the port is in use.
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address,

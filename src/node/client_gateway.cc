@@ -138,7 +138,9 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
                                      {table.GetCurrent().version, state_.record.drained},
                                      ListSlotLimits(state_),
                                      ListModelGroups(state_),
-                                     state_.registry.workers.GetAssignedMachines()});
+                                     state_.registry.workers.GetAssignedMachines(),
+                                     state_.GetAbsentMachines(),
+                                     state_.registry.setting_overrides});
     }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));

@@ -564,7 +564,10 @@ struct PlacementReply {
   std::vector<int> slot_limits;
   std::vector<HostGroup> model_groups;  // Empty if all workers have one model.
   MachineSet assigned_machines;         // Those that have, or have had, a worker.
-  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups, assigned_machines)
+  MachineSet absent_machines;           // Both as in ClusterStatus.
+  SettingOverrides setting_overrides;
+  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups, assigned_machines,
+                 absent_machines, setting_overrides)
 };
 
 // Answered with a RequestReply once the placement is in use, or is certain not to be installed.

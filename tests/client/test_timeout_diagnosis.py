@@ -5,7 +5,6 @@ import pytest
 import hulmesh
 
 
-@pytest.mark.xfail(reason="JB81: the root's inquiry is shorter than the round trip", strict=False)
 def test_timeout_names_a_distant_late_rank():
     settings = {"experts": 8, "top_k": 1, "hidden": 64, "link_latency": "100ms"}
     with (

@@ -179,6 +179,19 @@ def test_node_waits_for_third_member_while_two_differ(create_hosts, tmp_path):
     assert hosts.run_step()[0] == step + 1
 
 
+def test_root_takes_over_beside_a_reported_member_while_another_is_down(create_hosts):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    corrupt_head_key(hosts, is_only_latest=False)
+    wait_until(lambda: "is corrupt" in str(hosts.get_status()["etcd_members"]))
+    make_first_member_lead(hosts)
+    hosts.run("a", "fault", "kill", "--etcd-member=2")
+    restart_node(hosts)
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1
+
+
 def test_old_outcome_comes_from_members_with_its_key(create_hosts, tmp_path):
     hosts, ticket = archive_first_step(create_hosts)
     corrupt_database(hosts, b"hulmesh/archive/%020d" % 0, b"hulmesh/archivd/%020d" % 0)

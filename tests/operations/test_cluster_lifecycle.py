@@ -183,6 +183,32 @@ while time.monotonic() < deadline:
     assert "8 of 8 machines" in process.stdout, process.stderr
 
 
+@pytest.mark.parametrize("process_path", ["etcd/1", "machines/3"])
+def test_up_restarts_a_process_that_ends_while_it_waits(run_up, state_directory, process_path):
+    """A paused process stands for one that shuts down, or whose container does."""
+    run_up(*SMALL_CLUSTER, timeout=120)
+    pid = read_pid(state_directory / process_path)
+    os.kill(pid, signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(run_up, timeout=120)
+        time.sleep(1)
+        os.kill(pid, signal.SIGKILL)
+        assert "8 of 8 machines" in start.result().stdout
+    assert read_pid(state_directory / process_path) != pid
+
+
+def test_up_does_not_undo_a_concurrent_down(run_up, run_hulmesh, state_directory):
+    run_up(*SMALL_CLUSTER, timeout=120)
+    os.kill(read_pid(state_directory / "machines/3"), signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(run_up, timeout=120, check=False)
+        lock_text = f":{state_directory.stat().st_ino} "
+        wait_until(lambda: lock_text in Path("/proc/locks").read_text())
+        run_hulmesh("down", "--state-dir", state_directory)
+        assert start.result().returncode == 1
+    assert not list_processes(state_directory)
+
+
 def test_commands_on_a_copy_leave_the_original_running(
     run_up, run_hulmesh, state_directory, tmp_path
 ):
@@ -453,7 +479,9 @@ def test_down_hands_over_and_refuses_unsafe_stops(start_host, run_hulmesh, tmp_p
 
 def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmesh, tmp_path):
     for name in "abc":
-        start_host(name, "--allow-faults", *(["--no-wait"] if name != "c" else []))
+        start_host(
+            name, "--allow-faults", "--link-rate=50Mbit", *(["--no-wait"] if name != "c" else [])
+        )
 
     def run_bench(name):
         run_hulmesh(
@@ -574,7 +602,7 @@ def test_only_a_member_with_a_link_is_ready(create_hosts):
     hosts.start("a", "--no-wait")
     wait_until(lambda: "does not serve" in hosts.run("a", "ready", check=False).stderr)
     hosts.start_all()
-    hosts.assert_refused("a", "machines [1] are not on this host", "ready", "--machine=1")
+    hosts.assert_refused("a", "machines [1] are not on this host", "ready", "--machines=0-1")
     hosts.run("a", "ready", "--timeout=60")
     for name in "bc":  # Without etcd's quorum, machine 0 stays a member of its latest epoch.
         hosts.run(name, "down")

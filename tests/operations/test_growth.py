@@ -31,6 +31,8 @@ def test_deferred_hosts_join_and_get_experts(create_hosts):
     run_in_parallel(hosts.start, "ab")
     hosts.wait_until_healthy()
     assert hosts.get_status()["absent_machines"] == [4, 5, 6, 7]
+    run_in_parallel(lambda name: hosts.run(name, "bench", "--tokens=5", "--steps=2"), "ab")
+    assert "down" not in hosts.run("a", "links", "measure", "--seconds=0.2").stdout
     assert "needs an address" in hosts.start("c", create=False, check=False).stderr
 
     with hulmesh.connect(hosts.directory / "a", [0, 1]) as client:

@@ -548,3 +548,16 @@ def test_outdated_host_file_does_not_spread_a_corrupt_address(create_hosts, has_
     hosts.start("d", "--no-wait")
     for key in ("host_ips", "host_generations"):
         assert hosts.read_deployment("d")[key] == expected[key]
+
+
+def test_rebuilt_host_takes_no_new_default_for_a_setting_that_the_record_lacks(create_hosts):
+    hosts = create_hosts("--link-rate=unlimited")
+    hosts.start_all("--data-threads=1")
+    key = base64.b64encode(b"hulmesh/settings").decode()
+    (entry,) = hosts.post_to_etcd(0, "kv/range", {"key": key})["kvs"]
+    record = json.loads(base64.b64decode(entry["value"]))
+    del record["checksum"], record["changeable_values"]["data_thread_count"]  # As in 0.4.0.
+    hosts.run("c", "down", "--remove")
+    value = base64.b64encode(json.dumps(record).encode()).decode()
+    hosts.post_to_etcd(0, "kv/put", {"key": key, "value": value})
+    assert "adopted the running cluster's data_thread_count" in hosts.start("c").stdout

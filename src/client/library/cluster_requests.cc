@@ -284,10 +284,12 @@ ClusterConfig QueryClusterConfig(const StateDirectory& state_directory) {
   const ClusterConfig initial_config = LoadClusterConfig(state_directory);
   ClusterConfig config = initial_config;
   try {
-    ApplyOverrides(initial_config,
-                   QueryClusterStatus(state_directory.GetRoot(), internal::kMaxStatusRootTimeout)
-                       .setting_overrides,
-                   config);
+    // A status would make the root collect statistics for minutes, which disturbs a benchmark.
+    const PlacementReply reply =
+        internal::ClusterRequests(state_directory)
+            .GetPlacement({internal::MakeDeadline(internal::kMaxStatusRootTimeout)});
+    ApplyOverrides(initial_config, reply.setting_overrides, config);
+    config.deferred_machines = reply.absent_machines;
   } catch (const Unavailable&) {
     // A caller that needs the cluster reports that with its own request.
   }

@@ -12,8 +12,8 @@ namespace hulmesh {
 // Throws Unavailable if no node answers within `timeout`.
 [[nodiscard]] ClusterStatus QueryClusterStatus(const std::filesystem::path& state_directory,
                                                Timeout timeout);
-// Returns the content of cluster.json with the changes of `hulmesh configure`, or without them if
-// the cluster does not serve.
+// Returns the content of cluster.json with the changes of `hulmesh configure` and with only the
+// absent machines as deferred, or without them if the cluster does not serve.
 [[nodiscard]] ClusterConfig QueryClusterConfig(const StateDirectory& state_directory);
 
 }  // namespace hulmesh

@@ -26,11 +26,15 @@ std::vector<ReadQuorum::Query> ReadQuorum::TakeQueries() {
       members_[member].is_busy = true;
     }
   }
-  // A checksum has identified the corrupt member, so the only other one that answers is intact.
-  if (!result_ && !IsBusy() && has_checksum_error_ && CountAnsweringMembers() == 1) {
-    for (const Member& member : members_) {
-      if (!member.answers.empty()) result_ = member.answers.front().values;
-    }
+  // A checksum or a mark has identified the corrupt member, so the only other one that answers is
+  // intact.
+  const auto has_vote = [](const Member& member) {
+    return !member.answers.empty() && !member.is_marked;
+  };
+  if (!result_ && !IsBusy() &&
+      (has_checksum_error_ || std::ranges::any_of(members_, &Member::is_marked)) &&
+      std::ranges::count_if(members_, has_vote) == 1) {
+    result_ = std::ranges::find_if(members_, has_vote)->answers.front().values;
   }
   return queries;
 }
@@ -52,7 +56,8 @@ std::optional<ReadQuorum::Query> ReadQuorum::SelectQuery(int member) {
 void ReadQuorum::HandleValues(int member, Revision revision, std::vector<KeyValue> values) {
   for (int other = 0; other < std::ssize(members_); ++other) {
     for (const Answer& answer : members_[other].answers) {
-      if (other == member || result_) break;
+      if (other == member || result_ || members_[other].is_marked || members_[member].is_marked)
+        break;
       if (answer.values && AreEqual(*answer.values, values)) {
         result_ = values;
         common_revision_ = answer.revision == revision ? revision : kLatestRevision;

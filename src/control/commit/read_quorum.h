@@ -36,6 +36,9 @@ class ReadQuorum {
   void HandleMissingRevision(int member, Revision revision);
   void HandleMemberCount(int member, int member_count);
   void HandleChecksumError(int member);
+  // Precedes HandleValues if the answer has the mark with which the others have reported `member`
+  // as corrupt.
+  void HandleCorruptionMark(int member) { members_[member].is_marked = true; }
   void HandleFailure(int member);
 
   [[nodiscard]] const std::optional<std::vector<KeyValue>>& GetResult() const { return result_; }
@@ -55,6 +58,7 @@ class ReadQuorum {
     std::vector<Answer> answers;
     bool is_busy = false;
     bool has_failed = false;
+    bool is_marked = false;  // It has no vote, since it may have passed its database to another.
 
     [[nodiscard]] bool HasAnswerAt(Revision revision) const;
   };

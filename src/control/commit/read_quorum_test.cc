@@ -69,6 +69,23 @@ TEST_F(ReadQuorumTest, FailsIfOnlyTwoMembersAnswerAndDiffer) {
   EXPECT_FALSE(quorum_.GetResult());
 }
 
+TEST_F(ReadQuorumTest, TrustsTheUnmarkedOfTwoMembers) {
+  quorum_.HandleFailure(2);
+  quorum_.HandleCorruptionMark(0);
+  quorum_.HandleValues(0, 7, {});
+  quorum_.HandleValues(1, 7, MakeHead(7));
+  EXPECT_THAT(quorum_.TakeQueries(), IsEmpty());
+  EXPECT_EQ(GetHead(), 7);
+}
+
+TEST_F(ReadQuorumTest, MarkedMemberAndTheReceiverOfItsSnapshotOutvoteNoMember) {
+  quorum_.HandleCorruptionMark(0);
+  for (const int member : {0, 2}) quorum_.HandleValues(member, 7, MakeHead(6));
+  quorum_.HandleValues(1, 7, MakeHead(7));
+  EXPECT_THAT(quorum_.TakeQueries(), IsEmpty());
+  EXPECT_FALSE(quorum_.GetResult());
+}
+
 TEST_F(ReadQuorumTest, AcceptsSingleAnswerOnlyFromClusterOfOneMember) {
   quorum_.HandleValues(0, 7, MakeHead(7));
   quorum_.HandleFailure(1);

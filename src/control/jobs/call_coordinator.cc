@@ -116,7 +116,9 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const InquiryRequest& 
 
 void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progress) {
   PendingCall* call = FindCall(progress.call, progress.version);
-  if (call == nullptr || !call->inquiry) return;
+  if (call == nullptr) return;
+  call->latest_answers[sender] = progress;
+  if (!call->inquiry) return;
   call->inquiry->answers[sender] = progress;
   if (progress.shape) call->layer = progress.shape->layer;
 }
@@ -280,7 +282,8 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     ScheduleJob(job.id, inquiry.deadline);
     return false;
   }
-  Failure diagnosis = DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers);
+  Failure diagnosis =
+      DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers, call.latest_answers);
   const bool is_open_ended = std::ranges::any_of(inquiry.answers, [](const auto& entry) {
     return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
   });

@@ -51,7 +51,8 @@ class CallCoordinator {
     std::optional<Failure> failure;
     bool follows_open_dispatch = false;
     std::optional<PendingInquiry> inquiry;
-    Time first_submission_time = kNever;  // Known once the call is slow.
+    std::map<MachineId, CallProgress> latest_answers;  // To any inquiry, also late ones.
+    Time first_submission_time = kNever;               // Known once the call is slow.
     Time next_slow_inquiry_time{};
     std::string awaited;
   };

@@ -63,7 +63,8 @@ void CallTracker::SetTimeout(OpenCall& call, std::uint32_t milliseconds) const {
   const Duration timeout = std::chrono::milliseconds(milliseconds);
   call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kMaxInquiryTimeout);
   call.deadline = now_ + timeout;
-  call.slow_time = now_ + kSlowCallInterval;
+  // Distant machines may answer only this inquiry in time.
+  call.slow_time = now_ + std::clamp(timeout / 2, kMaxInquiryTimeout, kSlowCallInterval);
 }
 
 void CallTracker::HandleMessage(const Caller& caller, Submit submit) {

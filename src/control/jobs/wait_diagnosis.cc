@@ -3,7 +3,8 @@
 namespace hulmesh {
 
 Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
-                     const std::map<MachineId, CallProgress>& answers) {
+                     const std::map<MachineId, CallProgress>& answers,
+                     const std::map<MachineId, CallProgress>& latest_answers) {
   std::map<CallPhase, MachineSet> ranks_by_phase;
   MachineSet silent_machines = members;
   MachineSet late_workers;
@@ -19,13 +20,22 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
     if (!shape) shape = answer.shape;
     if (std::optional<Failure> mismatch = FindMismatch(*shape, *answer.shape)) return *mismatch;
   }
+  MachineSet distant_ranks;
+  for (const auto& [machine, answer] : latest_answers) {
+    if (silent_machines.Contains(machine) && call_ranks.Contains(machine) &&
+        answer.phase == CallPhase::kNotSubmitted)
+      distant_ranks.Insert(machine);
+  }
   // Each cause can lead to the later ones. In two-call mode all hosts have open requests.
   const bool is_two_call = shape && shape->is_two_call;
-  const std::array<std::pair<MachineSet, const char*>, 7> causes = {{
+  const std::array<std::pair<MachineSet, const char*>, 8> causes = {{
       {ranks_by_phase[CallPhase::kNotSubmitted], "ranks {} have not submitted"},
       {ranks_by_phase[CallPhase::kUploading], "ranks {} have not sent all of their rows"},
       {ranks_by_phase[CallPhase::kNotCombined], "ranks {} have not called combine"},
       {is_two_call ? MachineSet() : late_workers, "the workers of ranks {} have not replied"},
+      {distant_ranks,
+       "ranks {} have not submitted, by the latest answers of their machines, which are distant or "
+       "silent"},
       {silent_machines, "machines {} do not answer"},
       {ranks_by_phase[CallPhase::kRunning], "tokens of ranks {} are still on the links"},
       {late_holders, "machines {} have not stored their copies"},

@@ -7,9 +7,11 @@
 namespace hulmesh {
 
 // Names the party for which a call waits, rather than those that wait for that party.
-// `answers` has the members that have answered the inquiry.
+// `answers` has the members that have answered the inquiry, and `latest_answers` also those that
+// have answered only an earlier one.
 [[nodiscard]] Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
-                                   const std::map<MachineId, CallProgress>& answers);
+                                   const std::map<MachineId, CallProgress>& answers,
+                                   const std::map<MachineId, CallProgress>& latest_answers = {});
 
 // Names those of `ranks` whose clients are paused. Returns no value if there are none.
 [[nodiscard]] std::optional<std::string> DiagnosePause(

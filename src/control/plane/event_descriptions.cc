@@ -42,20 +42,6 @@ std::string DescribeLinks(const std::vector<LinkId>& links) {
   return text;
 }
 
-std::size_t CountNewReplicas(const Placement& previous, const Placement& placement) {
-  std::size_t count = 0;
-  const auto layer_count =
-      static_cast<int>(std::max(previous.GetRows().size(), placement.GetRows().size()));
-  for (int layer = 0; layer < layer_count; ++layer) {
-    for (int expert = 0; expert < placement.GetExpertCount(); ++expert) {
-      count += std::ranges::count_if(placement.GetHosts(layer, expert), [&](MachineId host) {
-        return !std::ranges::binary_search(previous.GetHosts(layer, expert), host);
-      });
-    }
-  }
-  return count;
-}
-
 }  // namespace
 
 EventDescription DescribeEpoch(const ClusterState& state, const EpochRecord& record) {
@@ -112,11 +98,14 @@ std::vector<EventDescription> DescribeEntries(const Registry& registry,
                                     decision->outcome.failure->message)});
     } else if (std::holds_alternative<PlacementSwitched>(entry)) {
       const VersionedPlacement& prepared = *registry.placements.FindPrepared();
+      const Placement& current = *registry.placements.GetCurrent().placement;
+      const std::size_t row_count =
+          std::max(current.GetRows().size(), prepared.placement->GetRows().size());
       events.push_back(
           {EventKind::kPlacement, LogLevel::kInfo,
-           fmt::format("placement {} is in use, with {} moved or added replicas", prepared.version,
-                       CountNewReplicas(*registry.placements.GetCurrent().placement,
-                                        *prepared.placement))});
+           fmt::format(
+               "placement {} is in use, with {} moved or added replicas", prepared.version,
+               CountMovedSlots(current, *prepared.placement, static_cast<int>(row_count)))});
     } else if (const auto* abandonment = std::get_if<PlacementAbandoned>(&entry)) {
       if (abandonment->error.empty()) continue;
       events.push_back({EventKind::kPlacement, LogLevel::kWarning,

@@ -15,12 +15,12 @@ constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
 
 }  // namespace
 
-Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now)
+Link::Link(Port port, const ClusterConfig& config, const LinkAddresses& addresses, Time now)
     : port_(port), is_emulated_(config.emulates_links) {
   const double rate = config.link_bytes_per_second;
-  if (uses_tcp) {
+  if (addresses.uses_tcp) {
     auto channel = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links,
-                                                config.data_thread_count);
+                                                addresses.is_cable, config.data_thread_count);
     tcp_ = channel.get();
     channel_ = std::move(channel);
   } else {

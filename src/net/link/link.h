@@ -13,7 +13,7 @@ namespace hulmesh {
 // One port of a LinkEndpoint. It moves bytes between the endpoint and the port's connection.
 class Link {
  public:
-  Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now);
+  Link(Port port, const ClusterConfig& config, const LinkAddresses& addresses, Time now);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
 

@@ -167,14 +167,6 @@ void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> 
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
 }
 
-// On a shared network, Reno takes each lost packet for congestion, and every step waits for the
-// slowest link. BBR does not, but is slower on a saturated network, which unlimited links cause
-// (journal/packet-loss.md). A cable has one connection and no loss, and BBR's probing only idles
-// it.
-void LinkConnector::TuneRemoteLink(const FileDescriptor& socket) const {
-  if (config_.link_bytes_per_second > 0 && !is_wired_) RequestCongestionControl(socket, "bbr");
-}
-
 void LinkConnector::Dial(Port port, Time now) {
   const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
   dialers_[port].is_active = true;
@@ -184,11 +176,7 @@ void LinkConnector::Dial(Port port, Time now) {
         addresses.uses_tcp
             ? ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "")
             : ConnectToLocalNode(addresses.remote, config_);
-    if (addresses.uses_tcp) {
-      TuneRemoteLink(descriptor);
-    } else if (!descriptor.IsOpen()) {
-      return FailDial(port, now);
-    }
+    if (!descriptor.IsOpen()) return FailDial(port, now);
     StartAttempt(std::move(descriptor), port, member, now);
   }
 }
@@ -197,11 +185,7 @@ void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_se
   for (int count = 0; count < kPortCount; ++count) {
     FileDescriptor descriptor = listener.Accept(poll_set);
     if (!descriptor.IsOpen()) return;
-    if (&listener == &local_listener_) {
-      PrepareLocalLink(descriptor, config_);
-    } else {
-      TuneRemoteLink(descriptor);
-    }
+    if (&listener == &local_listener_) PrepareLocalLink(descriptor, config_);
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
     if (attempts_.size() >= kMaxAttemptCount * (1 + config_.GetPlaneCount())) {
       attempts_.erase(std::ranges::find_if(

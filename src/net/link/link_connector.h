@@ -75,7 +75,6 @@ class LinkConnector {
   [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
   void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, BundleMember member,
                     Time now);
-  void TuneRemoteLink(const FileDescriptor& socket) const;
   void Dial(Port port, Time now);
   void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
   // Returns false if the attempt has failed.

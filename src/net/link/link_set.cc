@@ -40,7 +40,7 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
       stalls_(config.link_bytes_per_second, CountLinks(addresses_), ReadClock(),
               thread_times_.Read()) {
   for (Port port = 0; port < kPortCount; ++port) {
-    links_.emplace_back(port, config, UsesTcp(port), ReadClock());
+    links_.emplace_back(port, config, GetAddresses(port), ReadClock());
   }
 }
 

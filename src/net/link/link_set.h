@@ -43,8 +43,8 @@ class LinkSet {
   [[nodiscard]] std::array<PortReport, kPortCount> MakeReports() const;
 
   // For the planes. Any thread may call the first two, and pass the link to Link::ShareWire.
-  [[nodiscard]] bool UsesTcp(Port port) const {
-    return addresses_[port].value_or(LinkAddresses{}).uses_tcp;
+  [[nodiscard]] LinkAddresses GetAddresses(Port port) const {
+    return addresses_[port].value_or(LinkAddresses{});
   }
   [[nodiscard]] const Link& GetLink(Port port) const { return links_[port]; }
   [[nodiscard]] std::vector<PlaneConnection> TakePlaneConnections() {

@@ -7,7 +7,7 @@ namespace hulmesh {
 PlaneLinks::PlaneLinks(const ClusterConfig& config, const LinkSet& node_links, ShardPlane& plane)
     : plane_(plane) {
   for (Port port = 0; port < kPortCount; ++port) {
-    links_.emplace_back(port, config, node_links.UsesTcp(port), ReadClock())
+    links_.emplace_back(port, config, node_links.GetAddresses(port), ReadClock())
         .ShareWire(node_links.GetLink(port));
   }
 }

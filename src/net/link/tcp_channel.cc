@@ -21,10 +21,11 @@ constexpr Duration kMaxReadTime = std::chrono::milliseconds(2);
 }  // namespace
 
 TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated,
-                       int shard_count)
+                       bool is_cable, int shard_count)
     : connection_(connection),
       nominal_rate_(nominal_rate),
       is_emulated_(is_emulated),
+      is_cable_(is_cable),
       shard_count_(shard_count) {
   ResetMeasurements();
 }
@@ -40,7 +41,7 @@ void TcpChannel::JoinGroup(const TcpChannel& node_channel) {
 void TcpChannel::HandleDisconnection() {
   member_->SetSocket(nullptr);
   ResetMeasurements();
-  replaced_algorithm_.clear();
+  uses_bbr_ = false;
 }
 
 void TcpChannel::SetNominalRate(double nominal_rate, Time /*now*/) {
@@ -61,7 +62,8 @@ void TcpChannel::ResetMeasurements() {
 
 void TcpChannel::Update(Time now) {
   const BufferedSocket& socket = connection_.socket;
-  if (nominal_rate_ == 0 || !socket.IsOpen()) return;
+  if (!socket.IsOpen()) return;
+  if (nominal_rate_ == 0) return SelectCongestionControl();
   member_->SetSocket(&socket.GetDescriptor());
   member_->SetWrittenBytes(socket.GetWrittenBytes());
   if (estimator_ && (group_->HasUnacknowledgedBytes() || now >= estimator_->GetNextDeadline()))
@@ -71,17 +73,14 @@ void TcpChannel::Update(Time now) {
   SelectCongestionControl();
 }
 
-// BBR does not yield to loss. Behind a congested uplink, some of its connections starve the others,
-// which then count as stalled. Measurements: journal/packet-loss.md.
+// On a shared network, Reno takes each lost packet for congestion, and every step waits for the
+// slowest link. BBR does not, but on a saturated network, which unlimited links also cause, some of
+// its connections starve the others. A cable has one connection and no loss, and BBR's probing only
+// idles it. Measurements: journal/packet-loss.md.
 void TcpChannel::SelectCongestionControl() {
-  const FileDescriptor& socket = connection_.socket.GetDescriptor();
-  if (group_->is_congested == !replaced_algorithm_.empty()) return;
-  if (replaced_algorithm_.empty()) {
-    replaced_algorithm_ = GetCongestionControl(socket);
-    RequestCongestionControl(socket, "reno");
-  } else {
-    RequestCongestionControl(socket, std::exchange(replaced_algorithm_, {}));
-  }
+  const bool prefers_bbr = nominal_rate_ > 0 && !is_cable_ && !group_->is_congested;
+  if (std::exchange(uses_bbr_, prefers_bbr) != prefers_bbr)
+    RequestCongestionControl(connection_.socket.GetDescriptor(), prefers_bbr ? "bbr" : "reno");
 }
 
 void TcpChannel::MeasureRate() {

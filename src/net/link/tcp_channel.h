@@ -16,7 +16,8 @@ class TcpChannel final : public LinkChannel {
   // A `nominal_rate` of 0 means unlimited; nothing is then measured. `is_emulated` says that an
   // EmulatedWire limits the rate, so that the network is normally faster. The link has
   // `shard_count` connections for tokens.
-  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated, int shard_count);
+  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated, bool is_cable,
+             int shard_count);
   TcpChannel(const TcpChannel&) = delete;
   TcpChannel& operator=(const TcpChannel&) = delete;
   ~TcpChannel() override { member_->SetSocket(nullptr); }
@@ -56,6 +57,7 @@ class TcpChannel final : public LinkChannel {
   LinkConnection& connection_;
   double nominal_rate_;
   bool is_emulated_;
+  bool is_cable_;
   int shard_count_;
   bool is_plane_ = false;
   std::shared_ptr<TcpConnectionGroup> group_ = std::make_shared<TcpConnectionGroup>();
@@ -63,7 +65,7 @@ class TcpChannel final : public LinkChannel {
   ProgressChecker progress_{nominal_rate_};
   std::optional<RateEstimator> estimator_;  // Only in the node's channel.
   std::size_t kernel_queue_bytes_ = 0;      // The limit that the present socket has, or 0.
-  std::string replaced_algorithm_;          // Empty unless the socket uses Reno for a congestion.
+  bool uses_bbr_ = false;                   // A new socket uses Reno.
 };
 
 }  // namespace hulmesh

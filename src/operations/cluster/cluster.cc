@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/check.h"
-#include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 #include "io/temporary_directory.h"
 #include "operations/cluster/client_access.h"
 #include "operations/cluster/cluster_guard.h"
@@ -262,17 +260,14 @@ void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int
   for (const int member : members) {
     SpawnEtcdMember(state_directory, member, executable);
     if (member == members.back()) break;
-    const Time deadline = ReadClock() + std::chrono::milliseconds(500);
-    while (!HasEtcdData(state_directory, member) && ReadClock() < deadline) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    }
+    RetryUntil(ReadClock() + std::chrono::milliseconds(500),
+               [&] { return HasEtcdData(state_directory, member); });
   }
 }
 
-}  // namespace
-
-LaunchResult StartCluster(const StateDirectory& state_directory,
-                          const ClusterConfig& requested_config, const LaunchOptions& options) {
+LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
+                                   const ClusterConfig& requested_config,
+                                   const LaunchOptions& options) {
   ValidateClusterConfig(requested_config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
@@ -389,6 +384,27 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   return {
       missing.GetCount(), readiness.deficit,
       running_config ? ListChangedSettings(requested_config, config) : std::vector<std::string>()};
+}
+
+}  // namespace
+
+// A process may have been told to end before this call, which only its exit shows.
+LaunchResult StartCluster(const StateDirectory& state_directory,
+                          const ClusterConfig& requested_config, LaunchOptions options) {
+  for (const Time deadline = ReadClock() + options.timeout;;
+       options.timeout = deadline - ReadClock()) {
+    const fs::file_time_type stop_time = ReadLatestStopTime(state_directory);
+    std::vector<fs::path> pid_paths = ListPidPaths(state_directory);
+    std::erase_if(pid_paths, std::not_fn(FindProcess));
+    try {
+      return StartMissingProcesses(state_directory, requested_config, options);
+    } catch (const Error&) {
+      if (std::ranges::none_of(pid_paths, std::not_fn(FindProcess)) || ReadClock() >= deadline ||
+          ReadLatestStopTime(state_directory) != stop_time) {
+        throw;
+      }
+    }
+  }
 }
 
 int StopCluster(const StateDirectory& state_directory) {

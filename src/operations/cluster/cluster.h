@@ -51,7 +51,7 @@ struct LaunchResult {
 // or killed, no process remains, unless others may depend on this host: processes ran before, or
 // the cluster has several hosts and this one has served or been started before.
 LaunchResult StartCluster(const StateDirectory& state_directory,
-                          const ClusterConfig& requested_config, const LaunchOptions& options = {});
+                          const ClusterConfig& requested_config, LaunchOptions options = {});
 
 // Ends all processes of the cluster on this host and keeps its data. Returns their number.
 int StopCluster(const StateDirectory& state_directory);

@@ -57,7 +57,16 @@ void InstallSignalHandlers() {
 
 }  // namespace
 
+// The time of cluster.json needs no free space. It is the minimum if the file is absent.
+std::filesystem::file_time_type ReadLatestStopTime(const StateDirectory& state_directory) {
+  std::error_code ignored;
+  return std::filesystem::last_write_time(state_directory.GetConfigPath(), ignored);
+}
+
 int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
+  std::error_code ignored;
+  std::filesystem::last_write_time(state_directory.GetConfigPath(),
+                                   std::filesystem::file_time_type::clock::now(), ignored);
   int process_count = 0;
   // Repeats, because another thread of the owner may have been restarting a node.
   while (const int count = KillProcesses(ListPidPaths(state_directory))) process_count += count;

@@ -14,6 +14,10 @@ enum class Removal : std::uint8_t { kNothing, kAllButLog, kAll };
 // number of processes.
 int CleanUpCluster(const StateDirectory& state_directory, Removal removal);
 
+// Returns a value that changes before CleanUpCluster ends any process.
+[[nodiscard]] std::filesystem::file_time_type ReadLatestStopTime(
+    const StateDirectory& state_directory);
+
 // Cleans up a cluster when the guard is destroyed or its process ends, even by SIGKILL. The work is
 // done by a helper process, `hulmesh down --guard`, when its stdin reaches the end. SIGINT, SIGTERM
 // and SIGHUP wait for it, unless the program handles or ignores them.

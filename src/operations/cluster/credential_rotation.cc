@@ -43,7 +43,6 @@ constexpr const char* kBarrierKey = "rotation/barrier";
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kPollIntervalPerHost = 2ms;
-constexpr Duration kStoreTimeout = 3s;
 // A handshake keeps its keys for up to 3 s, and an epoch admits a new link within another 2 s.
 constexpr Duration kAdmissionTime = 6s;
 constexpr Duration kLateRotationTimeout = 5s;
@@ -415,7 +414,7 @@ class CredentialRotator {
 
   // Established links are not authenticated again, so a host with a member is never left out.
   [[nodiscard]] std::set<int> ListRequiredHosts() const {
-    BlockingStore store(deployment_, state_directory_, kStoreTimeout);
+    BlockingStore store(deployment_, state_directory_, StoreCall::kTimeout);
     const HistoryReader reader(config_, {}, std::bind_front(&BlockingStore::RunRequest, &store));
     std::set<int> hosts = ListEtcdHosts();
     for (const MachineId machine : reader.GetReplica().GetRegistry().members.ToVector()) {

@@ -1,10 +1,8 @@
 #include "operations/cluster/etcd_changes.h"
 
-#include <thread>
-
 #include "base/check.h"
-#include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_health.h"
 #include "operations/cluster/etcd_member.h"
@@ -20,8 +18,6 @@
 
 namespace hulmesh {
 namespace {
-
-constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
 // Exists from before a restart stops the member until that is healthy again.
 std::filesystem::path GetRestartMarkerPath(const StateDirectory& state_directory, int member) {
@@ -54,17 +50,16 @@ void PrepareMemberStop(const StateDirectory& state_directory, int member) {
 
 void WaitUntilHealthy(const StateDirectory& state_directory, int member, bool is_supervised,
                       Time deadline) {
-  while (true) {
-    const EtcdMemberHealth health = ReadEtcdHealth(state_directory, std::array{member}).front();
-    if (health.IsHealthy()) return;
-    Require<Error>(is_supervised || FindProcess(state_directory.GetEtcdPidPath(member)),
-                   "etcd member {} exited; see {}", member,
-                   GetEtcdLogPath(state_directory, member).native());
-    Require<Error>(ReadClock() < deadline, "etcd member {} is not healthy at the timeout{}: {}",
-                   member, is_supervised ? ", and its service manager must restart it" : "",
-                   health.error);
-    std::this_thread::sleep_for(kPollInterval);
-  }
+  EtcdMemberHealth health;
+  RetryUntil(deadline, [&] {
+    health = ReadEtcdHealth(state_directory, std::array{member}).front();
+    Require<Error>(
+        health.IsHealthy() || is_supervised || FindProcess(state_directory.GetEtcdPidPath(member)),
+        "etcd member {} exited; see {}", member, GetEtcdLogPath(state_directory, member).native());
+    return health.IsHealthy();
+  });
+  Require<Error>(health.IsHealthy(), "etcd member {} is not healthy at the timeout{}: {}", member,
+                 is_supervised ? ", and its service manager must restart it" : "", health.error);
 }
 
 // Returns false if another member has moved since the check of their health.
@@ -156,27 +151,17 @@ void StartEtcdMember(const StateDirectory& state_directory, int member,
 void RestartEtcdMember(const StateDirectory& state_directory, int member,
                        const std::filesystem::path& executable, Time deadline,
                        const std::function<void(const std::string&)>& report_progress) {
-  for (bool is_prepared = false; !is_prepared;) {
-    try {
-      PrepareMemberStop(state_directory, member);
-      is_prepared = true;
-    } catch (const IoError&) {
-      if (ReadClock() >= deadline) throw;
-      std::this_thread::sleep_for(kPollInterval);
-    }
-  }
+  RetryAfterIoError(deadline, [&] { PrepareMemberStop(state_directory, member); });
   const bool is_supervised = IsEtcdMemberSupervised(state_directory, member);
   const std::filesystem::path pid_path = state_directory.GetEtcdPidPath(member);
   if (const auto process = FindProcess(pid_path); process && !process->IsVisible()) {
     report_progress(
         fmt::format("etcd member {} runs in another container; restart it now", member));
-    while (HasOutdatedCredentials(state_directory, member)) {
-      Require<Error>(ReadClock() < deadline,
-                     "etcd member {} runs in another container, and was not restarted before the "
-                     "timeout; the rotation is unfinished, and can be repeated",
-                     member);
-      std::this_thread::sleep_for(kPollInterval);
-    }
+    Require<Error>(
+        RetryUntil(deadline, [&] { return !HasOutdatedCredentials(state_directory, member); }),
+        "etcd member {} runs in another container, and was not restarted before the "
+        "timeout; the rotation is unfinished, and can be repeated",
+        member);
     return WaitUntilHealthy(state_directory, member, /*is_supervised=*/true, deadline);
   }
   if (!is_supervised) WritePrivateFile(GetRestartMarkerPath(state_directory, member), "");

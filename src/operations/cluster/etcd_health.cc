@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "io/clock.h"
+#include "io/retry.h"
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
@@ -183,14 +183,11 @@ void RequireEtcdQuorumWithout(const StateDirectory& state_directory,
       remaining_members.push_back(health.member);
     }
   }
-  for (const Time deadline = ReadClock() + kLeaderChangeTimeout;;) {
+  RetryAfterIoError(ReadClock() + kLeaderChangeTimeout, [&] {
     const std::string failure = DescribeQuorumFailure(state_directory, remaining_members);
-    if (failure.empty()) return;
-    Require<IoError>(ReadClock() < deadline,
-                     "etcd would lose its quorum without member {}, because {}",
+    Require<IoError>(failure.empty(), "etcd would lose its quorum without member {}, because {}",
                      fmt::join(stopping_members, ", "), failure);
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
+  });
 }
 
 }  // namespace hulmesh

@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "base/check.h"
-#include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 #include "operations/cluster/etcd_pairing.h"
 #include "operations/cluster/etcd_program.h"
 #include "operations/cluster/etcd_start_checks.h"
@@ -134,14 +134,12 @@ void WaitUntilPeersListEntry(const StateDirectory& state_directory, const Deploy
     return std::ranges::is_permutation(peer_and_list.second, entries, {}, &EtcdMemberEntry::id,
                                        &EtcdMemberEntry::id);
   };
-  const Time deadline = ReadClock() + kPeerListTimeout;
-  while (true) {
+  RetryAfterIoError(ReadClock() + kPeerListTimeout, [&] {
     const auto lists = ReadPeerMemberLists(state_directory, deployment, member);
-    if (!lists.empty() && std::ranges::all_of(lists, is_current)) return;
-    Require<IoError>(ReadClock() < deadline, "the other members do not list member {} after {} s",
-                     member, kPeerListTimeout / 1s);
-    std::this_thread::sleep_for(20ms);
-  }
+    Require<IoError>(!lists.empty() && std::ranges::all_of(lists, is_current),
+                     "the other members do not list member {} after {} s", member,
+                     kPeerListTimeout / 1s);
+  });
 }
 
 // Returns the members, with this one as a new entry.
@@ -195,12 +193,12 @@ std::vector<EtcdMemberEntry> ListMembersIfEntryIsUnused(const StateDirectory& st
   WaitUntilPeersListEntry(state_directory, deployment, member, entries);
   const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
   Require<IoError>(lists.size() + 1 == kEtcdMemberCount, "a member does not answer its peers");
+  auto versions = QueryPeers(state_directory, deployment, member, "/version");
   for (const auto& [peer, list] : lists) {
     if (!is_unused(list)) return {};
     // The first leader decides on it shortly after its election.
-    const nlohmann::json versions =
-        ConnectToPeer(state_directory, deployment, member, peer).Get("/version");
-    Require<IoError>(versions.at("etcdcluster") != "not_decided", "etcd has no cluster version");
+    Require<IoError>(versions.contains(peer) && versions[peer].at("etcdcluster") != "not_decided",
+                     "etcd has no cluster version");
   }
   return entries;
 }

@@ -86,13 +86,9 @@ bool EtcdPairing::HasPartner() {
 }
 
 std::optional<int> EtcdPairing::FindUnreadyPeer(const Deployment& deployment) const {
+  const auto responses = QueryPeers(state_directory_, deployment, member_, kReadinessPath);
   for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
-    if (peer == member_) continue;
-    try {
-      ConnectToPeer(state_directory_, deployment, member_, peer).Get(kReadinessPath);
-    } catch (const IoError&) {
-      return peer;
-    }
+    if (peer != member_ && !responses.contains(peer)) return peer;
   }
   return std::nullopt;
 }

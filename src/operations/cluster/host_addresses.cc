@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "base/check.h"
-#include "io/clock.h"
+#include "io/retry.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_membership.h"
 #include "operations/etcd/port_probe.h"
@@ -20,15 +19,12 @@ void ResolveHostAddresses(Deployment& deployment) {
 }
 
 void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout) {
-  const Time deadline = ReadClock() + timeout;
-  while (!IsAnyPortOpen(ListEtcdAddresses(deployment))) {
-    Require<Error>(ReadClock() < deadline,
-                   "this state directory is new, and no etcd member of the host file answers. To "
-                   "create a cluster, add --create on all hosts. To join an existing one, start "
-                   "its other hosts first; if two members have lost their data, see "
-                   "`hulmesh recover`");
-    std::this_thread::sleep_for(timeout / 50);
-  }
+  Require<Error>(RetryUntil(ReadClock() + timeout,
+                            [&] { return IsAnyPortOpen(ListEtcdAddresses(deployment)); }),
+                 "this state directory is new, and no etcd member of the host file answers. To "
+                 "create a cluster, add --create on all hosts. To join an existing one, start "
+                 "its other hosts first; if two members have lost their data, see "
+                 "`hulmesh recover`");
 }
 
 std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,

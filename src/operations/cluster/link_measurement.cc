@@ -5,12 +5,11 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/retry.h"
 #include "operations/cluster/remote_probe.h"
 
 namespace hulmesh {
 namespace {
-
-using namespace std::chrono_literals;
 
 constexpr double kOutlierFraction = 0.7;
 
@@ -52,10 +51,9 @@ std::vector<MeasuredLink> MeasureLinks(const StateDirectory& state_directory, Du
   Require<Error>(!machines.empty(), "no node of {} runs with a link",
                  state_directory.GetRoot().native());
   std::this_thread::sleep_for(duration);
-  while (!machines.empty()) {
-    std::this_thread::sleep_for(50ms);
-    machines = UpdateReports(state_directory, {}, machines, reports);
-  }
+  RetryUntil(kNever, [&] {
+    return (machines = UpdateReports(state_directory, {}, machines, reports)).empty();
+  });
   std::vector<MeasuredLink> links;
   for (int index = 0; index < topology.GetLinkIdCount(); ++index) {
     const auto link = static_cast<LinkId>(index);

@@ -15,12 +15,11 @@
 #include <cstdlib>
 #include <iterator>
 #include <sstream>
-#include <thread>
 #include <utility>
 
 #include "base/check.h"
-#include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 
 namespace hulmesh {
 namespace {
@@ -131,12 +130,9 @@ std::optional<ProcessStat> ReadPidFile(const std::filesystem::path& path) {
 
 template <typename Predicate>
 void WaitForProcess(const std::filesystem::path& pid_path, Predicate is_done) {
-  const Time deadline = ReadClock() + kSignalTimeout;
-  while (!is_done(FindProcess(pid_path))) {
-    Require<Error>(ReadClock() < deadline, "the process of {} does not react to a signal",
-                   pid_path.native());
-    std::this_thread::sleep_for(500us);
-  }
+  Require<Error>(
+      RetryUntil(ReadClock() + kSignalTimeout, [&] { return is_done(FindProcess(pid_path)); }),
+      "the process of {} does not react to a signal", pid_path.native());
 }
 
 struct ChildContext {
@@ -392,9 +388,7 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
 void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths) {
   const Time deadline = ReadClock() + kExitTimeout;
   for (const std::filesystem::path& path : pid_paths) {
-    while (FindProcess(path).value_or(ProcessInfo{}).is_exiting && ReadClock() < deadline) {
-      std::this_thread::sleep_for(1ms);
-    }
+    RetryUntil(deadline, [&] { return !FindProcess(path).value_or(ProcessInfo{}).is_exiting; });
   }
 }
 

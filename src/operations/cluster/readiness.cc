@@ -5,8 +5,8 @@
 
 #include "base/check.h"
 #include "client/library/status_query.h"
-#include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 #include "net/link/cable_checker.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_health.h"
@@ -101,11 +101,11 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
         return GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
       });
     };
-    while (!AnnounceHostToQuorum(state_directory, config) && ReadClock() < deadline &&
-           HasEtcdData(state_directory, member) && !IsMarkedAsRemoved(state_directory, member) &&
-           has_live_node()) {
-      std::this_thread::sleep_for(200ms);
-    }
+    RetryUntil(deadline, [&] {
+      return AnnounceHostToQuorum(state_directory, config) ||
+             !HasEtcdData(state_directory, member) || IsMarkedAsRemoved(state_directory, member) ||
+             !has_live_node();
+    });
     const Deployment deployment = LoadDeployment(state_directory);
     if (!deployment.IsLocalEtcdMember(member)) continue;
     // A member without data is moving here, and the peers still list its old host.
@@ -211,10 +211,7 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
            (IsNewEtcdMember(state_directory, member) || HasEtcdData(state_directory, member)) &&
            !ReadEtcdHealth(state_directory, std::array{member}).front().IsHealthy();
   };
-  for (const Time deadline = ReadClock() + kJoinTimeout;
-       ReadClock() < deadline && std::ranges::any_of(members, is_joining);) {
-    std::this_thread::sleep_for(10ms);
-  }
+  RetryUntil(ReadClock() + kJoinTimeout, [&] { return std::ranges::none_of(members, is_joining); });
 }
 
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,

@@ -82,9 +82,9 @@ PortAddresses Deployment::GetPortAddresses(const ClusterConfig& config, MachineI
     const LinkId link = MakeLinkId(machine, port);
     if (!config.topology.HasLink(link)) continue;
     const LinkId reverse_link = config.topology.GetReverseLink(link);
-    addresses[port] = {
-        get_address(link), get_address(reverse_link),
-        !link_ips.empty() || !IsLocalMachine(config, *this, GetSender(reverse_link))};
+    addresses[port] = {get_address(link), get_address(reverse_link),
+                       !link_ips.empty() || !IsLocalMachine(config, *this, GetSender(reverse_link)),
+                       !link_ips.empty()};
   }
   return addresses;
 }

@@ -24,6 +24,7 @@ struct LinkAddresses {
   TcpAddress local;
   TcpAddress remote;
   bool uses_tcp = false;  // Otherwise both machines are on this host, and use a Unix socket.
+  bool is_cable = false;  // Of a wiring file. Otherwise links share the hosts' network.
 };
 using PortAddresses = std::array<std::optional<LinkAddresses>, kPortCount>;
 

@@ -90,22 +90,23 @@ void DeploymentWatcher::LogWarningOnce(const std::string& message) {
   if (std::exchange(latest_error_, message) != message) spdlog::warn("{}", message);
 }
 
-EtcdGateway DeploymentWatcher::ConnectToEtcd() const {
-  return {ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory(),
-          EtcdConnection::kTransferTimeout};
+EtcdGateway& DeploymentWatcher::GetGateway() {
+  if (gateway_) return *gateway_;
+  return gateway_.emplace(ListEtcdAddresses(deployment_),
+                          state_directory_.GetCredentialsDirectory(),
+                          EtcdConnection::kTransferTimeout);
 }
 
-ClusterConfig DeploymentWatcher::ReadRecordedSettings(EtcdGateway& gateway) const {
+ClusterConfig DeploymentWatcher::ReadRecordedSettings() {
   Deployment deployment = deployment_;
   // Only a new host's name is checked. That of another may be an address that has changed since.
   if (!deployment.has_unchecked_settings) deployment.host_names.clear();
-  return ReadClusterSettings(config_, deployment, gateway);
+  return ReadClusterSettings(config_, deployment, GetGateway());
 }
 
 bool DeploymentWatcher::TryCheckSettings() {
   try {
-    EtcdGateway gateway = ConnectToEtcd();
-    const ClusterConfig recorded = ReadRecordedSettings(gateway);
+    const ClusterConfig recorded = ReadRecordedSettings();
     // An existing directory may come from a backup, so it counts as a copied file.
     std::vector<std::string> keys =
         deployment_.has_copied_settings || !deployment_.has_unchecked_settings
@@ -114,7 +115,7 @@ bool DeploymentWatcher::TryCheckSettings() {
     std::erase_if(keys,
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     if (!keys.empty() && !deployment_.has_unchecked_settings &&
-        !gateway.ReadKeys(kRecoveredSettingsKey).empty()) {
+        !GetGateway().ReadKeys(kRecoveredSettingsKey).empty()) {
       // The recovered record may be outdated, so it only protects the stored results.
       std::erase_if(keys, [unsafe_keys = ListWeakenedSettings(config_, recorded)](const auto& key) {
         return std::ranges::count(unsafe_keys, key) == 0;
@@ -132,7 +133,7 @@ bool DeploymentWatcher::TryCheckSettings() {
     // A record that lagged behind a served change would reject all hosts at the next start.
     if (!has_published_settings_ && has_settings_request_ &&
         !ListChangedSettings(config_, recorded).empty()) {
-      PublishSettings(config_, deployment_, gateway);
+      PublishSettings(config_, deployment_, GetGateway());
       has_published_settings_ = true;
     }
     return true;
@@ -146,8 +147,7 @@ bool DeploymentWatcher::TryCheckSettings() {
 
 void DeploymentWatcher::TryPublishSettings() {
   try {
-    EtcdGateway gateway = ConnectToEtcd();
-    PublishSettings(config_, deployment_, gateway);
+    PublishSettings(config_, deployment_, GetGateway());
     has_published_settings_ = true;
   } catch (const IoError&) {
     // The status reports an etcd that is down.
@@ -163,8 +163,7 @@ void DeploymentWatcher::SaveSettingsConfirmation() {
   });
   if (!had_explicit_settings) return;
   // This host may have recorded its previous settings, and then lost the election.
-  EtcdGateway gateway = ConnectToEtcd();
-  if (!ListChangedSettings(config_, ReadRecordedSettings(gateway)).empty()) TryPublishSettings();
+  if (!ListChangedSettings(config_, ReadRecordedSettings()).empty()) TryPublishSettings();
 }
 
 void DeploymentWatcher::ReloadFile() {
@@ -212,12 +211,9 @@ bool DeploymentWatcher::ClaimPoll() {
 }
 
 void DeploymentWatcher::PollEtcd() {
-  if (!gateway_) {
-    gateway_.emplace(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
-  }
   std::string version;
   try {
-    version = ReadDeploymentVersion(*gateway_);
+    version = ReadDeploymentVersion(GetGateway());
   } catch (const IoError&) {
     // The status reports an etcd that is down. Its hosts may also have restarted with new
     // addresses since this one resolved their names.

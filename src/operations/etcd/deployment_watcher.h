@@ -41,8 +41,8 @@ class DeploymentWatcher {
   bool TryCheckSettings();
   void TryPublishSettings();
   void SaveSettingsConfirmation();
-  [[nodiscard]] EtcdGateway ConnectToEtcd() const;
-  [[nodiscard]] ClusterConfig ReadRecordedSettings(EtcdGateway& gateway) const;
+  [[nodiscard]] EtcdGateway& GetGateway();
+  [[nodiscard]] ClusterConfig ReadRecordedSettings();
   void ReloadFile();
   void AdoptDeployment(const Deployment& deployment);
   void AdoptUnsavedDeployment(const Deployment& deployment);

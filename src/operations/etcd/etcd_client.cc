@@ -10,9 +10,11 @@
 #include "io/scheduling.h"
 #include "io/unix_socket.h"
 #include "operations/etcd/election_request.h"
+#include "operations/etcd/etcd_connection.h"
 #include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/grpc_connection.h"
+#include "operations/etcd/port_probe.h"
 #include "operations/etcd/tls_stream.h"
 #include "operations/etcd/value_checksum.h"
 
@@ -22,11 +24,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
-// A member that has answered no transaction for this long after a request is passed over. Older
-// requests do not count: those that a follower forwarded to a lost leader stay open for seconds.
-constexpr Duration kSlowRequestTime = EtcdLeaderMonitor::kSlowRequestTime;
-constexpr Duration kConnectionTimeout = 1s;
-constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kLeaderSearchInterval = 1s;
 constexpr Duration kWarningInterval = 60s;
 constexpr Duration kDistrustTime = 60s;
@@ -92,7 +89,8 @@ EtcdClient::~EtcdClient() = default;
 
 Time EtcdClient::Member::GetDeadline() const {
   if (!IsBusy()) return kNever;
-  return progress_time + (connection->IsEstablished() ? kSilenceTimeout : kConnectionTimeout);
+  return progress_time +
+         (connection->IsEstablished() ? EtcdConnection::kTransferTimeout : kConnectionTimeout);
 }
 
 void EtcdClient::SetDeployment(Deployment deployment) {
@@ -168,7 +166,10 @@ std::vector<StoreResponse> EtcdClient::TakeResponses() {
 
 void EtcdClient::StartTransaction(Transaction transaction) {
   transaction.start_time = ReadClock();
-  if (transaction.start_time - kSlowRequestTime > unanswered_times_[preferred_member_]) {
+  // Requests before the member's latest answer do not count: those that a follower forwarded to a
+  // lost leader stay open for seconds.
+  if (transaction.start_time - EtcdLeaderMonitor::kSlowRequestTime >
+      unanswered_times_[preferred_member_]) {
     RotatePreferredMember();
   }
   if (members_[preferred_member_].transactions.size() >= kMaxOutstandingCount) {
@@ -304,6 +305,14 @@ void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
     read = &AddRead(std::move(transaction), status);
     read->writing_member = index;
   }
+  // Only the queries of a read ask for the marks.
+  std::vector<KeyValue>& values = result.response.values;
+  if (std::ranges::count(values, MakeCorruptMemberKey(std::to_string(result.member_id)),
+                         &KeyValue::key) > 0)
+    read->quorum.HandleCorruptionMark(index);
+  std::erase_if(values, [](const KeyValue& entry) {
+    return entry.key.starts_with(MakeCorruptMemberKey(""));
+  });
   read->connection_ids[index] = members_[index].connection_id;
   read->quorum.HandleValues(index, revision, FlattenResult(std::move(result)));
 }
@@ -326,6 +335,8 @@ void EtcdClient::HandleFailure(int index, const Transaction& transaction, std::s
 EtcdClient::Read& EtcdClient::AddRead(Transaction transaction, StoreStatus status) {
   if (ReadsRecords(transaction.record_check, status))
     transaction.reads.push_back(MakeRecordRange());
+  transaction.reads.push_back(
+      {MakeCorruptMemberKey("0"), MakeCorruptMemberKey(":")});  // ':' follows '9'.
   has_read_input_ = true;
   return reads_[next_id_++] = {transaction.request_id, std::move(transaction.reads),
                                transaction.record_check, status};

@@ -6,11 +6,10 @@
 
 #include "base/check.h"
 #include "operations/deployment/credentials.h"
+#include "operations/etcd/port_probe.h"
 
 namespace hulmesh {
 namespace {
-
-constexpr std::chrono::milliseconds kConnectionTimeout(1000);
 
 std::string DescribeFailure(httplib::Error error) {
   switch (error) {

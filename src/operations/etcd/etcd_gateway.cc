@@ -9,6 +9,7 @@
 #include "control/commit/log_format.h"
 #include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
+#include "operations/etcd/port_probe.h"
 #include "operations/etcd/value_checksum.h"
 
 namespace hulmesh {
@@ -49,23 +50,25 @@ EtcdGateway::EtcdGateway(std::vector<TcpAddress> addresses,
       timeout_(timeout) {}
 
 void EtcdGateway::SelectNextAddress() {
-  connection_.reset();
   std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end());
 }
 
 json EtcdGateway::Post(const std::string& path, const json& body) {
   std::string first_error;
-  for (std::size_t count = 0; count < addresses_.size(); ++count) {
+  std::vector<TcpAddress> open_addresses = addresses_;
+  for (std::size_t count = 0; count < addresses_.size(); ++count, SelectNextAddress()) {
+    // Most of the further addresses have no member, and each attempt takes a round trip.
+    if (count == kEtcdMemberCount - 1 && addresses_.size() > kEtcdMemberCount)
+      open_addresses = ListOpenPorts(addresses_);
+    const TcpAddress& address = addresses_.front();
+    if (std::ranges::count(open_addresses, address) == 0) continue;
     try {
-      if (!connection_) {
-        connection_ =
-            std::make_unique<EtcdConnection>(addresses_[0], credentials_directory_, timeout_);
-      }
-      return connection_->Post(path, body.dump());
+      return connections_.try_emplace(address.ToString(), address, credentials_directory_, timeout_)
+          .first->second.Post(path, body.dump());
     } catch (const IoError& error) {
       if (count == 0) first_error = error.what();
+      connections_.clear();  // The credentials may have changed.
     }
-    SelectNextAddress();
   }
   throw IoError(fmt::format("no etcd member has completed the request; {}", first_error));
 }
@@ -122,7 +125,7 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadRecords(const std::st
     // A member that answers again is the only one left.
     if (!member_ids.insert(member_id_).second || member_ids.size() == kEtcdMemberCount) break;
     // After `hulmesh recover`, the hosts of the others may be down.
-    if (member_ids.size() == 1 &&
+    if (member_ids.size() == 1 && connections_.size() == 1 &&
         Post("/v3/cluster/member/list", json::object()).at("members").size() == 1) {
       break;
     }

@@ -57,10 +57,10 @@ class EtcdGateway {
   // Returns whether no value is corrupt.
   bool MarkCorruptRecords(std::map<std::string, Entry>& entries);
 
-  std::vector<TcpAddress> addresses_;  // The first is that of `connection_`.
+  std::vector<TcpAddress> addresses_;  // The first gets the next request.
   std::filesystem::path credentials_directory_;
   std::chrono::milliseconds timeout_;
-  std::unique_ptr<EtcdConnection> connection_;
+  std::map<std::string, EtcdConnection> connections_;  // By address. A new one takes 2 round trips.
   std::string cluster_id_;
   std::string member_id_;  // That has answered the latest ReadKeys.
   std::string corruption_warning_;

@@ -1,6 +1,7 @@
 #include "operations/etcd/etcd_membership.h"
 
 #include <algorithm>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "io/files.h"
@@ -90,18 +91,31 @@ EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deploy
           GetMemberIdentityPath(state_directory, member), EtcdConnection::kTransferTimeout};
 }
 
+std::map<int, json> QueryPeers(const StateDirectory& state_directory, const Deployment& deployment,
+                               int member, const std::string& path) {
+  std::map<int, std::future<json>> requests;
+  for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
+    if (peer == member) continue;
+    requests[peer] = std::async(std::launch::async, [&, peer] {
+      return ConnectToPeer(state_directory, deployment, member, peer).Get(path);
+    });
+  }
+  std::map<int, json> responses;
+  for (auto& [peer, request] : requests) {
+    try {
+      responses[peer] = request.get();
+    } catch (const IoError&) {
+      // The peer is down, or does not serve `path` yet.
+    }
+  }
+  return responses;
+}
+
 PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,
                                     const Deployment& deployment, int member) {
   PeerMemberLists lists;
-  for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
-    if (peer == member) continue;
-    try {
-      const json members = ConnectToPeer(state_directory, deployment, member, peer).Get("/members");
-      lists[peer] = ParseMembers(members, deployment);
-    } catch (const IoError&) {
-      // The peer is down, or does not run etcd yet.
-    }
-  }
+  for (const auto& [peer, members] : QueryPeers(state_directory, deployment, member, "/members"))
+    lists[peer] = ParseMembers(members, deployment);
   return lists;
 }
 

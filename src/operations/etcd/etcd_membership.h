@@ -45,6 +45,11 @@ std::vector<std::string> WriteMemberIdentity(const StateDirectory& state_directo
 // Connects this host's `member`, whose identity must exist, to the peer port of another one.
 [[nodiscard]] EtcdConnection ConnectToPeer(const StateDirectory& state_directory,
                                            const Deployment& deployment, int member, int peer);
+// Sends a GET request to the peer ports of both others at once, and returns the responses by
+// member.
+[[nodiscard]] std::map<int, nlohmann::json> QueryPeers(const StateDirectory& state_directory,
+                                                       const Deployment& deployment, int member,
+                                                       const std::string& path);
 // Returns the list of each other member that answers `member` on its peer port.
 // That needs no quorum, so a list may be outdated. A starting etcd gets its ids in the same way.
 [[nodiscard]] PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,

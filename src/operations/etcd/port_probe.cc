@@ -21,7 +21,7 @@ std::vector<TcpAddress> ListOpenPorts(std::span<const TcpAddress> addresses,
   for (const TcpAddress& address : addresses) {
     entries.push_back({sockets.emplace_back(ConnectToTcpSocket(address)).Get(), POLLOUT});
   }
-  const Time deadline = ReadClock() + std::chrono::seconds(1);
+  const Time deadline = ReadClock() + kConnectionTimeout;
   std::vector<TcpAddress> open_addresses;
   std::size_t pending_count = entries.size();
   while (pending_count > 0 && PollDescriptors(entries, deadline)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <span>
 #include <vector>
 
@@ -7,7 +8,10 @@
 
 namespace hulmesh {
 
-// Returns whether one of `addresses` accepts a connection within 1 s. The kernel also accepts one
+// For a connection to another host, and for a reply that needs neither a disk nor a quorum.
+inline constexpr std::chrono::milliseconds kConnectionTimeout{1000};
+
+// Returns whether one of `addresses` accepts a connection in that time. The kernel also accepts one
 // for a process that is paused, or that has no quorum and therefore answers no request.
 [[nodiscard]] bool IsAnyPortOpen(std::span<const TcpAddress> addresses);
 // Returns up to `max_count` such addresses.

@@ -1,29 +1,15 @@
 #include "operations/etcd/predecessor_probe.h"
 
 #include <algorithm>
-#include <thread>
 
-#include "io/clock.h"
 #include "io/poll_set.h"
+#include "io/retry.h"
 #include "net/link/link_handshake.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/tls_stream.h"
 
 namespace hulmesh {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration kReplyTimeout = 1s;
-
-// Returns false if `condition` is still false after kReplyTimeout.
-bool WaitUntil(const std::function<bool()>& condition) {
-  for (const Time deadline = ReadClock() + kReplyTimeout; !condition();) {
-    if (ReadClock() >= deadline) return false;
-    std::this_thread::sleep_for(5ms);
-  }
-  return true;
-}
 
 std::optional<Bytes> RequestGreeting(const TcpAddress& address, const LinkKey& key) {
   const Bytes probe = MakeProbeGreeting(key);
@@ -37,7 +23,8 @@ std::optional<Bytes> RequestGreeting(const TcpAddress& address, const LinkKey& k
     return received_bytes == reply.size();
   };
   try {
-    return WaitUntil(transfer_bytes) ? std::optional(reply) : std::nullopt;
+    return RetryUntil(ReadClock() + kConnectionTimeout, transfer_bytes) ? std::optional(reply)
+                                                                        : std::nullopt;
   } catch (const IoError&) {
     return std::nullopt;
   }
@@ -48,7 +35,7 @@ bool IsUdpPortClosed(const TcpAddress& address) {
   const FileDescriptor socket = ConnectUdpSocket(address);
   SendDatagram(socket, address, {});
   pollfd entry{socket.Get(), /*events=*/0};  // Only errors end the wait.
-  return PollDescriptors({&entry, 1}, ReadClock() + kReplyTimeout);
+  return PollDescriptors({&entry, 1}, ReadClock() + kConnectionTimeout);
 }
 
 // Without a wiring file, a node also has its heartbeat socket at `address`, even while it is
@@ -64,7 +51,7 @@ bool IsUnrelatedEtcdPort(const TcpAddress& address,
                          const std::filesystem::path& credentials_directory) {
   TlsStream stream(address, credentials_directory);
   try {
-    WaitUntil([&] {
+    RetryUntil(ReadClock() + kConnectionTimeout, [&] {
       std::uint8_t byte = 0;
       std::ignore = stream.Read({&byte, 1});
       return stream.IsEstablished();

@@ -75,13 +75,15 @@ ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment&
           "the etcd at --base-port={} belongs to a cluster with {}. To join it, use its host file "
           "and --settings with its cluster.json; a second cluster needs other ports",
           deployment.base_port, mismatch);
-  json settings = ConvertConfigToJson(config);
-  const bool has_same_policy = settings.at("policy") == record.changeable_values.at("policy");
-  settings.erase("static_link_prices");
-  settings.update(record.changeable_values);
+  // A key that an earlier release has not recorded gets the value that its cluster.json implies.
+  json settings = record.changeable_values;
+  const json local_settings = ConvertConfigToJson(config);
+  for (const auto& [key, value] : local_settings.items()) {
+    if (IsFixedSetting(key)) settings[key] = value;
+  }
   ClusterConfig result = ParseClusterConfig(settings);
   // Each host tunes the prices itself, with slightly different results.
-  if (has_same_policy) result.static_link_prices = config.static_link_prices;
+  if (result.policy == config.policy) result.static_link_prices = config.static_link_prices;
   return result;
 }
 

@@ -46,6 +46,8 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
                         .is_one_way = true});
     }
   }
+  for (const MachineId machine : config.deferred_machines.ToVector())
+    faults.push_back({.kind = FaultKind::kKill, .machine = machine});
   return faults;
 }
 

@@ -1,0 +1,111 @@
+#include "control/commit/log_writer.h"
+
+#include <gmock/gmock.h>
+
+#include "control/commit/checkpoint_checks.h"
+#include "control/commit/log_reader.h"
+#include "control/commit/log_recovery.h"
+#include "control/commit/testing/key_value_store.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr LogLimits kLimits{.snapshot_interval_bytes = 500,
+                            .snapshot_part_bytes = 100,
+                            .archive_chunk_length = 4,
+                            .recent_outcome_count = 4};
+
+// A process that reads the log at its start, and may then write it.
+struct Process final : LogConsumer {
+  Process(KeyValueStore& etcd, std::uint64_t incarnation, const Checkpoint& seen = {})
+      : store(etcd) {
+    registry.placements.BindConfig(config);
+    LogReader reader(config, kLimits, replica, *this, seen);
+    while (!reader.HandleResponse(store.ApplyRequest(reader.MakeRequest()))) continue;
+    head = reader.GetHead();
+    writer.emplace(kLimits, replica, incarnation, head, reader.GetEncodedHead());
+  }
+
+  void AdoptBatch(ByteView bytes) override {
+    replica.ApplyBatch(Decode<LogBatch>(bytes), bytes, [](const Outcome& /*outcome*/) {});
+  }
+  void AdoptSnapshot(ByteView bytes) override { replica.InstallSnapshot(DecodeSnapshot(bytes)); }
+
+  // Only the last attempt is answered. Returns false if another process holds the head.
+  bool WriteEntry(const LogEntry& entry, int attempt_count = 1) {
+    std::deque<LogEntry> entries{entry};
+    const StoreRequest request = writer->MakeTransaction(entries);
+    while (--attempt_count > 0) store.ApplyRequest(request);
+    const std::optional<Bytes> batch = writer->HandleResponse(store.ApplyRequest(request), {}, {});
+    if (batch) AdoptBatch(*batch);
+    return batch.has_value();
+  }
+  bool WriteEpoch() {
+    return WriteEntry(EpochRecord{registry.epoch + 1, 0, writer->GetClusterId(),
+                                  replica.GetCursor(), std::vector<MemberRecord>(2, {1})});
+  }
+  bool WriteStep(int attempt_count = 1) {
+    const StepId step = registry.decided_step_count;
+    return WriteEntry(CallDecided{{.step = step, .call = {1, step}}}, attempt_count);
+  }
+
+  KeyValueStore& store;
+  const ClusterConfig config{
+      .topology = MakeTorus({2, 1, 1}), .placement = {{0, 1}}, .expert_count = 2};
+  Registry registry;
+  LogReplica replica{config, kLimits, registry};
+  LogHead head;
+  std::optional<LogWriter> writer;
+};
+
+class LogWriterTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(root_.WriteEpoch() && root_.WriteEntry(JobCreated{1, 1})); }
+
+  KeyValueStore store_;
+  Process root_{store_, 1};
+};
+
+TEST_F(LogWriterTest, ReaderReachesTheWritersStateAfterEachTransaction) {
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_TRUE(root_.WriteStep(/*attempt_count=*/1 + step % 2));
+    const Process reader(store_, 3, MakeCheckpoint(root_.registry));
+    ASSERT_EQ(reader.replica.EncodeSnapshot(), root_.replica.EncodeSnapshot()) << step;
+  }
+  EXPECT_EQ(root_.registry.decided_step_count, 100);
+  EXPECT_FALSE(store_.values.contains(MakeKey(KeySpace::kLog, 0)));
+}
+
+TEST_F(LogWriterTest, OnlyTheFirstOfTwoWritersOfAHeadSucceedsEvenWithEqualEntries) {
+  Process successor(store_, 3);
+  ASSERT_TRUE(successor.WriteStep());
+  const KeyValueStore::Values values = store_.values;
+  EXPECT_FALSE(root_.WriteStep());
+  EXPECT_EQ(store_.values, values);
+}
+
+TEST_F(LogWriterTest, ReaderRejectsALogThatIsBehindItsCheckpoint) {
+  KeyValueStore backup = store_;
+  ASSERT_TRUE(root_.WriteStep());
+  EXPECT_THAT([&] { Process(backup, 3, MakeCheckpoint(root_.registry)); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("restored from an old disk")));
+}
+
+TEST_F(LogWriterTest, RecoveryOvertakesTheLostEntriesAndKeepsTheSettings) {
+  ASSERT_TRUE(root_.WriteEntry(SettingsChanged{{{"--retain-steps", "10", "default"}}}));
+  KeyValueStore survivor = store_;
+  ASSERT_TRUE(root_.WriteEpoch() && root_.WriteStep());
+  const Process reader(survivor, 3);
+  const LogRecovery recovery = PlanLogRecovery(kLimits, reader.replica, reader.head, /*now=*/0);
+  for (const StoreRequest& request : recovery.requests) survivor.ApplyRequest(request);
+
+  Process successor(survivor, 5, MakeCheckpoint(root_.registry));
+  EXPECT_GT(recovery.next_step, root_.registry.decided_step_count);
+  EXPECT_EQ(successor.registry.decided_step_count, recovery.next_step);
+  EXPECT_TRUE(successor.registry.jobs.GetJobs().empty());
+  EXPECT_EQ(successor.registry.setting_overrides, root_.registry.setting_overrides);
+  EXPECT_TRUE(successor.WriteEpoch());
+}
+
+}  // namespace
+}  // namespace hulmesh
