@@ -61,9 +61,11 @@ struct Wave {
   Bytes layer_surcharges;
   // In the last wave: the least time over which sources spread the layer's next step until a wave.
   float start_seconds = 0;
+  // In the last wave: the time of the busiest link over the tokens of the mean source.
+  float seconds_per_token = 0;
   bool is_skewed = false;  // In the last wave: the mean link allows the load promise.
   HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
-                 start_seconds, is_skewed)
+                 start_seconds, seconds_per_token, is_skewed)
 };
 
 // What has happened in a subtree since its last report.

@@ -20,6 +20,9 @@ constexpr double kMaxHoldSeconds = 5;
 // A layer's first step starts at its full pace if it takes at least this long, since feedback then
 // makes up for its first routes. A step of half that time starts at a quarter of its pace.
 constexpr double kMinUnslowedSeconds = 0.7;
+// Sources classify a step by the root's estimate for its layer, so that they agree: reports of only
+// the unpaced ones would bias the prices. An own estimate of this many times that shows new demand.
+constexpr double kMaxOwnEstimateError = 2;
 // Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
 // them.
 constexpr float kMinPricedTermCount = 30;
@@ -184,8 +187,13 @@ class TreeRouter final : public Router {
     batch->SetBusiestLinkTime(expected_duration);
     // The peak of a small batch is mostly noise.
     const double mean_bytes = demand.GetMeanBytes(is_two_call);
-    const bool is_optional = context_.ConvertToLinkSeconds(
-                                 batch->IsSmall() ? mean_bytes : peak_bytes) < kMinGuidedSeconds;
+    const double own_seconds =
+        context_.ConvertToLinkSeconds(batch->IsSmall() ? mean_bytes : peak_bytes);
+    const double layer_seconds =
+        layer.seconds_per_token * static_cast<double>(batch->GetUnsentCount());
+    const bool is_optional =
+        (own_seconds > kMaxOwnEstimateError * layer_seconds ? own_seconds : layer_seconds) <
+        kMinGuidedSeconds;
     const double control_bytes = kControlShare * peak_bytes;
     control_budget_bytes_ += control_bytes;
     const double min_control_bytes = kMinMessageCount * context_.GetLinkIdCount();
@@ -286,7 +294,8 @@ class TreeRouter final : public Router {
     HolderOrder holder_order;
     std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
     LayerLevels levels;                       // At the root.
-    float start_seconds = 0;                  // As in Wave.
+    float start_seconds = 0;                  // As in Wave, like the next.
+    float seconds_per_token = 0;
     bool was_held = false;
   };
   struct Step {
@@ -442,6 +451,7 @@ class TreeRouter final : public Router {
     } else if (!wave.layer_surcharges.empty()) {
       layer.surcharges = ShareValue(wave.layer_surcharges);
       layer.start_seconds = wave.start_seconds;
+      layer.seconds_per_token = wave.seconds_per_token;
       context_.is_latest_step_skewed = wave.is_skewed;
       if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);
       latest_layer_ = wave.layer;

@@ -432,6 +432,8 @@ Wave StepController::MakeWave(Time now) {
 }
 
 void StepController::StoreLevels(Wave& wave) {
+  wave.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) * sample_count_ /
+                                              sampled_batch_token_count_);
   wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
   // If the layer's prices did not suffice for this step, the next one probably needs the solver
   // too.

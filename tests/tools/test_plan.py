@@ -126,6 +126,16 @@ def test_first_steps_of_balanced_layers_are_neither_held_nor_stretched(run_plan)
         assert step["send_seconds"] <= 0.9 * step["busiest_link_seconds"]
 
 
+def test_prices_do_not_drift_in_steps_near_the_limit_for_pacing(run_plan):
+    """If each source decides by itself whether to pace them, later ones have 15% more bytes."""
+    flags = "--torus 4x4x4 --experts 32 --top-k 4 --layers 2 --workload balanced --seed 3"
+    flags += " --link-rate 66Mbit --steps 24 --optimize 0"
+    steps = run_plan(*flags.split(), compression="on")["steps"][::2]
+    assert (
+        max(step["busiest_link_bytes"] for step in steps) <= 1.08 * steps[0]["busiest_link_bytes"]
+    )
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]
