@@ -137,7 +137,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
          node_.HasStepInFlight(),
          node_.GetSentStepBytes(),
          clients_.IsAnyComputing()});
+    const bool was_polling = IsPolling();
     poller_.FinishRound(link_bytes, expects_input, poll_time_);
+    // Otherwise the next layer would wake the planes of a token's tree one after another.
+    if (!was_polling && IsPolling()) std::ranges::for_each(data_threads_, &DataThread::Wake);
     if (has_client_backlog_) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
