@@ -11,7 +11,11 @@ void StepSizeEstimator::AddRequest(MachineId source, const CallId& call,
   const std::uint32_t slot_count = slots.size();
   // The tokens of a source's overlapping calls arrive interleaved.
   const bool is_new_call = history.call.job != call.job || history.call.index < call.index;
-  if (is_new_call && history.slot_count > 0) BeginStep();
+  if (is_new_call && history.step_number == step_number_) BeginStep();
+  if (history.step_number != step_number_) {
+    if (history.step_number + 1 != step_number_) history.slot_count = 0;
+    history = {history.call, step_number_, 0, history.slot_count, history.GetRegularSlotCount()};
+  }
   awaited_slot_count_ -= history.awaited_slot_count;
   if (is_new_call) {
     history.call = call;
@@ -22,25 +26,26 @@ void StepSizeEstimator::AddRequest(MachineId source, const CallId& call,
   }
   history.awaited_slot_count -= std::min(history.awaited_slot_count, slot_count);
   awaited_slot_count_ += history.awaited_slot_count;
+  regular_slot_count_ -= history.GetRegularSlotCount();
   history.slot_count += slot_count;
+  regular_slot_count_ += history.GetRegularSlotCount();
+  slot_count_ += slot_count;
   has_unannounced_slots_ |= slots.front().announced_slot_count == 0;
   remaining_slot_count_ -= std::min(remaining_slot_count_, slot_count);
 }
 
-// A source is regular if it had many slots in each of the last two steps.
+std::uint32_t StepSizeEstimator::SourceHistory::GetRegularSlotCount() const {
+  return std::min(slot_count, previous_slot_count) >= SlotAssignment::kMinAnnouncedCount
+             ? slot_count
+             : 0;
+}
+
 void StepSizeEstimator::BeginStep() {
-  awaited_slot_count_ = 0;
+  ++step_number_;
+  awaited_slot_count_ = std::exchange(regular_slot_count_, 0);
+  remaining_slot_count_ = std::min(previous_slot_count_, slot_count_);
+  previous_slot_count_ = std::exchange(slot_count_, 0);
   has_unannounced_slots_ = false;
-  std::uint32_t slot_count = 0;
-  for (auto& [source, history] : sources_) {
-    const bool is_regular = std::min(history.slot_count, history.previous_slot_count) >=
-                            SlotAssignment::kMinAnnouncedCount;
-    history.awaited_slot_count = is_regular ? history.slot_count : 0;
-    awaited_slot_count_ += history.awaited_slot_count;
-    slot_count += history.slot_count;
-    history.previous_slot_count = std::exchange(history.slot_count, 0);
-  }
-  remaining_slot_count_ = std::min(std::exchange(previous_slot_count_, slot_count), slot_count);
 }
 
 RemainingSlots StepSizeEstimator::GetRemainingSlots() const {

@@ -21,8 +21,12 @@ class StepSizeEstimator {
 
  private:
   struct SourceHistory {
-    CallId call;                   // The latest one.
-    std::uint32_t slot_count = 0;  // In this step.
+    // Returns `slot_count` if the source has had many slots in two steps in a row, and else 0.
+    [[nodiscard]] std::uint32_t GetRegularSlotCount() const;
+
+    CallId call;                    // The latest one.
+    std::uint64_t step_number = 0;  // Of its latest request.
+    std::uint32_t slot_count = 0;   // In that step.
     std::uint32_t previous_slot_count = 0;
     // Its announced slots that are missing or, until its first request, those of the last step.
     std::uint32_t awaited_slot_count = 0;
@@ -31,7 +35,11 @@ class StepSizeEstimator {
   void BeginStep();
 
   std::unordered_map<MachineId, SourceHistory> sources_;
-  std::uint32_t awaited_slot_count_ = 0;  // Of all sources.
+  std::uint64_t step_number_ = 1;
+  // These three are sums over all sources in this step.
+  std::uint32_t awaited_slot_count_ = 0;
+  std::uint32_t regular_slot_count_ = 0;
+  std::uint32_t slot_count_ = 0;
   std::uint32_t previous_slot_count_ = 0;
   // Until this step is as large as the smaller of the last two.
   std::uint32_t remaining_slot_count_ = 0;
