@@ -4,7 +4,7 @@
 #include <atomic>
 #include <utility>
 
-#include "base/types.h"
+#include "runtime/batching_policy.h"
 
 namespace hulmesh {
 
@@ -12,8 +12,7 @@ namespace hulmesh {
 // hops' latencies. Measurements: journal/small-step-scheduling.md, journal/decode-latency.md.
 class PollingPolicy {
  public:
-  // A batching delay of the lesser of these shows that the steps are large.
-  static constexpr Duration kLongBatchingDelay = std::chrono::milliseconds(2);
+  // A batching delay of this length, or a periodic one, shows that the steps are large.
   static constexpr Duration kLongDelayPerNodeOfCpu = std::chrono::microseconds(500);
   // So do the results of the node's open tokens, above this size.
   static constexpr std::size_t kMaxOpenResultBytes = 4 << 20;
@@ -42,7 +41,7 @@ class PollingPolicy {
 
   // With `is_short_of_cpus`, the node never polls: the network stack needs its CPU.
   PollingPolicy(int nodes_per_cpu, bool is_short_of_cpus)
-      : long_delay_(std::min(kLongBatchingDelay, nodes_per_cpu * kLongDelayPerNodeOfCpu)),
+      : long_delay_(std::min(BatchingPolicy::kMinPeriod, nodes_per_cpu * kLongDelayPerNodeOfCpu)),
         pause_(nodes_per_cpu > 1 ? kSharedCpuPause : kStepEndTime),
         allows_polling_(!is_short_of_cpus) {}
 

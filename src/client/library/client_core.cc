@@ -10,10 +10,6 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr Timeout kInterruptCheckInterval{0.1};
-// Bounds each wait for a node that may be paused: to learn the cluster's id, to be asked for the
-// first experts, for the outcomes of rejected calls, and for the nodes to learn of a new model id
-// and to record that the client left.
-constexpr Timeout kNodeTimeout{1};
 constexpr Timeout kFlushPollInterval{0.001};
 
 const ClientStep& GetStep(const CallPointer& call) { return static_cast<const ClientStep&>(*call); }
@@ -57,7 +53,8 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
 void ClientCore::Start(TimePoint deadline) {
   if (!driver_) {
     try {
-      std::ignore = requests_.OpenSession(MakeLimits(std::min(default_timeout_, kNodeTimeout)));
+      std::ignore =
+          requests_.OpenSession(MakeLimits(std::min<Timeout>(default_timeout_, kNodeTimeout)));
     } catch (const Unavailable&) {
       // The first request learns the cluster's id instead.
     }

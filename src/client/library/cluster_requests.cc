@@ -13,7 +13,6 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(20);
-constexpr Timeout kIdleTimeout{1};
 constexpr std::chrono::milliseconds kMaxStatusRootTimeout{10'000};
 // Workers may take long to load their experts. The root recognizes a repeated request.
 constexpr Timeout kPlacementIdleTimeout{5};
@@ -108,13 +107,13 @@ ClusterStatus ClusterRequests::GetStatus(const RequestLimits& limits) {
       std::min(GetRemainingTime(limits.deadline) / 4 * 3, kMaxStatusRootTimeout);
   const StatusRequest request{.root_timeout_milliseconds =
                                   static_cast<std::uint16_t>(root_timeout.count())};
-  const Timeout idle_timeout = std::max<Timeout>(kIdleTimeout, root_timeout + kIdleTimeout / 4);
+  const Timeout idle_timeout = std::max<Timeout>(kNodeTimeout, root_timeout + kNodeTimeout / 4);
   return SendRequest<StatusReply>(request, "the status", idle_timeout, limits).status;
 }
 
 PlacementReply ClusterRequests::GetPlacement(const RequestLimits& limits, bool is_before_drain) {
   return SendRequest<PlacementReply>(PlacementRequest{.is_before_drain = is_before_drain},
-                                     "the placement", kIdleTimeout, limits);
+                                     "the placement", kNodeTimeout, limits);
 }
 
 PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits) {
@@ -122,7 +121,7 @@ PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits
   const FetchRequest barrier{.step = std::numeric_limits<StepId>::max()};
   FetchReply barrier_reply;
   PlacementReply placement;
-  Timeout idle_timeout = kIdleTimeout;
+  Timeout idle_timeout = kNodeTimeout;
   RepeatAttempts("the placement", limits, [&](NodeSession& session) {
     const Timeout timeout = std::exchange(idle_timeout, 2 * idle_timeout);
     return ReceiveReply(session, barrier, timeout, barrier_reply) &&
@@ -134,14 +133,14 @@ PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits
 void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
                                  const RequestLimits& limits) {
   SendRequest<RequestReply>(DrainRequest{.machines = machines, .is_drained = is_drained},
-                            "the drained machines", kIdleTimeout, limits);
+                            "the drained machines", kNodeTimeout, limits);
 }
 
 void ClusterRequests::ChangeSettings(const SettingOverrides& changes, const RequestLimits& limits) {
   RequestReply reply;
   try {
     reply = SendRequest<RequestReply>(SettingsRequest{GenerateId(), changes}, "the new settings",
-                                      kIdleTimeout, limits);
+                                      kNodeTimeout, limits);
   } catch (const Unavailable& error) {
     throw Unavailable(fmt::format("the settings may still change: {}", error.what()));
   }
@@ -179,20 +178,20 @@ bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
 
 void ClusterRequests::Release(StepId step, const RequestLimits& limits, std::uint64_t step_count) {
   const auto reply = SendRequest<RequestReply>(
-      ReleaseRequest{.step = step, .step_count = step_count}, "the release", kIdleTimeout, limits);
+      ReleaseRequest{.step = step, .step_count = step_count}, "the release", kNodeTimeout, limits);
   Require<Error>(reply.error.empty(), "step {} was not released: {}", step, reply.error);
 }
 
 std::vector<StoredStep> ClusterRequests::ListResults(StepId first_step,
                                                      const RequestLimits& limits) {
   return SendRequest<ListResultsReply>(ListResultsRequest{.first_step = first_step},
-                                       "the list of results", kIdleTimeout, limits)
+                                       "the list of results", kNodeTimeout, limits)
       .steps;
 }
 
 DemandStatistics ClusterRequests::GetDemand(int layer, const RequestLimits& limits) {
   return SendRequest<DemandReply>(DemandRequest{.layer = static_cast<std::uint16_t>(layer)},
-                                  "the statistics", kIdleTimeout, limits)
+                                  "the statistics", kNodeTimeout, limits)
       .statistics;
 }
 
@@ -200,7 +199,7 @@ std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, ClientI
                                                      const RequestLimits& limits) {
   const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true, client});
   std::optional<Outcome> outcome;
-  Timeout idle_timeout = kIdleTimeout;  // An old outcome takes several reads from etcd.
+  Timeout idle_timeout = kNodeTimeout;  // An old outcome takes several reads from etcd.
   const auto handle_message = [&](const ClientMessageView& message) {
     if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(call);
     if (message.type == ClientMessageType::kCallAbandoned) return true;

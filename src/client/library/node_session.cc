@@ -2,18 +2,18 @@
 
 #include <poll.h>
 
+#include "client/protocol/session_host.h"
 #include "io/unix_socket.h"
 #include "protocol/wire_sizes.h"
 
 namespace hulmesh::internal {
 namespace {
 
-// How long a node has to itself before others are tried too, and how soon a stop takes effect.
-constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxCandidateCount = 64;
 
+// Its limit is how long a node has to itself before others are tried, and delays a stop.
 void WaitForEvents(std::span<pollfd> descriptors, TimePoint deadline) {
-  const auto timeout = std::min(GetRemainingTime(deadline), kPollInterval);
+  const auto timeout = std::min(GetRemainingTime(deadline), kConnectInterval);
   poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
 }
 

@@ -269,7 +269,7 @@ void SessionDriver::RunFetch(const FetchTask& task, const std::stop_token& stop)
   } catch (const std::exception& error) {
     // While no node is running, the step's timeout ends the attempts.
     const bool is_transient = typeid(error) == typeid(Unavailable);
-    if (is_transient) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    if (is_transient) std::this_thread::sleep_for(kConnectInterval);
     Update([&](ClientSession& session, Time /*now*/) {
       if (is_transient) return fetch_tasks_.push_back(task);
       session.HandleFetchError(task.step, std::current_exception());

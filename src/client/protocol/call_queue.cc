@@ -10,8 +10,6 @@ using std::chrono::milliseconds;
 
 constexpr int kTimeoutMarginDivisor = 5;
 constexpr Duration kMaxTimeoutMargin = std::chrono::seconds(2);
-// How long a connected node may be silent while it owes the rows of a committed step.
-constexpr milliseconds kRowGracePeriod{1000};
 // Receipts wait this long for the next Submit, to share its write and the wake-up of the node.
 constexpr milliseconds kReceiptDelay{5};
 
@@ -162,7 +160,7 @@ Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time no
 
 Time CallQueue::VerifyRanks(const CallPointer& call, Time activity_time, Time now) {
   const Outcome& outcome = call->outcome.value();
-  const Time grace_end = std::max(call->wait_start_, activity_time) + kRowGracePeriod;
+  const Time grace_end = std::max(call->wait_start_, activity_time) + kNodeTimeout;
   Time next_time = kNever;
   bool is_verified = true;
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {

@@ -8,8 +8,6 @@ namespace {
 using std::chrono::milliseconds;
 using Availability = RankAttachments::Availability;
 
-// After this long without input from its nodes, a waiting client asks another one.
-constexpr milliseconds kStallPeriod{1000};
 // After this long with only some ranks' DispatchComplete, it checks that the others are members.
 constexpr milliseconds kPartialDispatchPeriod{200};
 // While its caller polls behind a discarded dispatch, it has the root look for paused peers.
@@ -244,7 +242,7 @@ Time ClientSession::QueryOutcomes(Time now) {
         follows_open_dispatch = true;
         if (!call->is_discarded) continue;
       }
-      const Time stall_time = std::max(call->wait_start_, activity_time_) + kStallPeriod;
+      const Time stall_time = std::max(call->wait_start_, activity_time_) + kNodeTimeout;
       is_stalled = now >= stall_time;
       if (!is_stalled) {
         next_time = std::min(next_time, stall_time);
@@ -263,7 +261,7 @@ Time ClientSession::QueryOutcomes(Time now) {
   // Without peers, nobody decides a call whose nodes are dead, or paused and evicted. Behind an
   // open dispatch, no outcome tells of an eviction.
   if (is_stalled && (!has_peers_ || follows_open_dispatch)) {
-    next_time = std::min(next_time, QueryMembers(connection, kStallPeriod, now));
+    next_time = std::min(next_time, QueryMembers(connection, kNodeTimeout, now));
   }
   if (!options_.is_durable) return next_time;
   // The client's own nodes may only be slower to restart than the others.

@@ -9,13 +9,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kReconnectInterval{50};
 constexpr milliseconds kAttachRepeatInterval{500};
 // How long to wait for more Welcomes after the latest one, so that one Attach covers all ranks.
-constexpr milliseconds kFirstWelcomeGracePeriod{1000};
 constexpr milliseconds kWelcomeGracePeriod{200};
-// How long the first connection waits for the nodes to confirm the root's reply.
-constexpr milliseconds kConfirmationTimeout{1000};
 
 }  // namespace
 
@@ -32,7 +28,7 @@ Time RankAttachments::Poll(Time now) {
   const bool has_failed = generation_ > 0 && cluster_ == 0 && !HasOpenConnection();
   if (closed_count_ > 0 && now >= reconnect_time_ && !has_failed) {
     for (std::size_t index = 0; index < ranks_.size(); ++index) Connect(index);
-    reconnect_time_ = now + kReconnectInterval;
+    reconnect_time_ = now + kConnectInterval;
   }
   if (cluster_ == 0 && !HasOpenConnection()) {
     is_stopped_ = true;
@@ -58,7 +54,7 @@ Time RankAttachments::Poll(Time now) {
 
 void RankAttachments::UpdateIsConnected(Time now) {
   if (attach_number_ == 0 || (request_ && attach_number_ == 1)) return;
-  confirmation_deadline_ = std::min(confirmation_deadline_, now + kConfirmationTimeout);
+  confirmation_deadline_ = std::min(confirmation_deadline_, now + kNodeTimeout);
   is_connected_ = now >= confirmation_deadline_ || AreAllConfirmed();
 }
 
@@ -103,7 +99,7 @@ void RankAttachments::HandleWelcome(std::size_t rank_index, const Welcome& welco
 }
 
 Time RankAttachments::GetWelcomeDeadline() const {
-  return welcome_time_ + (attach_number_ == 0 ? kFirstWelcomeGracePeriod : kWelcomeGracePeriod);
+  return welcome_time_ + (attach_number_ == 0 ? kNodeTimeout : kWelcomeGracePeriod);
 }
 
 bool RankAttachments::NeedsAttach(bool is_joining, Time now) const {
@@ -247,7 +243,7 @@ void RankAttachments::HandleConnectionClosed(std::size_t rank_index, const std::
   if (!error.empty()) {
     last_error_ = fmt::format("; last error on rank {}: {}", options_.ranks[rank_index], error);
   }
-  if (closed_count_ == 0) reconnect_time_ = now + kReconnectInterval;
+  if (closed_count_ == 0) reconnect_time_ = now + kConnectInterval;
   if (request_ && request_rank_index_ == rank_index) repeat_time_ = now;
   Close(rank_index);
 }

@@ -5,6 +5,12 @@
 
 namespace hulmesh {
 
+// After this long without an answer, a node may be paused. The client then asks another one, or
+// goes on without it.
+inline constexpr std::chrono::milliseconds kNodeTimeout{1000};
+// Between two attempts to reach a node.
+inline constexpr std::chrono::milliseconds kConnectInterval{50};
+
 struct SessionOptions {
   ClientDescription client;
   std::uint64_t group = 0;       // Random if `ranks` is the whole `world`.

@@ -7,10 +7,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kRetryInterval{50};
 constexpr milliseconds kWelcomeTimeout{250};
 constexpr milliseconds kUsePeriod{1500};
-constexpr std::size_t kMaxAttemptCount = 32;  // Per kRetryInterval.
+constexpr std::size_t kMaxAttemptCount = 32;  // Per kConnectInterval.
 
 }  // namespace
 
@@ -44,7 +43,7 @@ Time SpareConnection::Poll(bool is_needed, ClusterId cluster, Time now) {
   } else {
     serving_time_ = kNever;
   }
-  change_time_ = now + (is_open_ ? kWelcomeTimeout : kRetryInterval);
+  change_time_ = now + (is_open_ ? kWelcomeTimeout : kConnectInterval);
   return change_time_;
 }
 
@@ -57,7 +56,7 @@ void SpareConnection::HandleWelcome(Time now) {
 void SpareConnection::HandleConnectionClosed(Time now) {
   is_open_ = is_welcomed_ = false;
   ++machine_index_;
-  change_time_ = now + kRetryInterval;
+  change_time_ = now + kConnectInterval;
 }
 
 }  // namespace hulmesh
