@@ -15,7 +15,9 @@
 namespace hulmesh {
 
 enum class ControlMessageType : std::uint8_t {
-  kLinkStates = 1,  // Any number of LinkStates follow, without a count.
+  // Any number of LinkStates follow, without a count, each after a bool. If that is set, the state
+  // ends with `sessions`, and its other fields are those of the previous one.
+  kLinkStates = 1,
   kEpochAnnouncement,
   kLogSubscription,
   kLogBatch,

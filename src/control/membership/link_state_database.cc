@@ -210,14 +210,20 @@ void LinkStateDatabase::SendUpdates(Port port, const std::function<void(ByteView
   // Small messages need no large buffers at either end, although a new cluster sends all states.
   constexpr std::size_t kMinFullMessageBytes = 8 << 10;
   Bytes message;
+  const Details* previous_details = nullptr;
   for (const MachineId machine : std::exchange(updated_machines_[port], {}).ToVector()) {
     if (states_[machine].version == 0) continue;
-    if (message.empty()) Writer(message).Write(ControlMessageType::kLinkStates);
     const Entry& entry = states_[machine];
+    const bool repeats_details =
+        !message.empty() && (previous_details == entry.details.get() ||
+                             previous_details->encoded_fields == entry.details->encoded_fields);
+    previous_details = entry.details.get();
+    if (message.empty()) Writer(message).Write(ControlMessageType::kLinkStates);
+    Writer(message).Write(repeats_details);
     Writer(message).Write(machine);
     Writer(message).Write(entry);
-    message.insert(message.end(), entry.details->encoded_fields.begin(),
-                   entry.details->encoded_fields.end());
+    const Bytes& fields = entry.details->encoded_fields;
+    if (!repeats_details) message.insert(message.end(), fields.begin(), fields.end());
     if (message.size() < kMinFullMessageBytes) continue;
     send_message(message);
     message.clear();

@@ -70,7 +70,14 @@ void LinkStateFlooder::HandleEpochBegin(const EpochRecord& previous_record) {
 void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
   LinkState state;
   for (Reader reader(encoded_states); !reader.GetRemainingBytes().empty();) {
-    reader.Read(state);
+    if (reader.Take<bool>()) {
+      reader.Read(state.machine);
+      reader.Read(state.incarnation);
+      reader.Read(state.version);
+      reader.Read(state.sessions);
+    } else {
+      reader.Read(state);
+    }
     if (state_.link_states.MergeState(port, state)) ScheduleFlood();
   }
 }

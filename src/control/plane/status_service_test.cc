@@ -133,8 +133,10 @@ TEST_F(StatusServiceTest, EvictedMachineGivesNoOldStatusWhileItsLinksReturn) {
   stalled_links.insert(config.topology.GetReverseLink(link));
   RunFor(20ms);
   Bytes message = Encode(ControlMessageType::kLinkStates);
-  for (const auto& machine : machines)
+  for (const auto& machine : machines) {
+    Writer(message).Write(false);
     Writer(message).Write(machine->state.link_states.GetState(machine->state.machine));
+  }
   machines[kFarthestMachine]->control.HandleMessage(0, kNoMachine, message);
   RunFor(20ms);
   EXPECT_TRUE(GetReplies().empty());
