@@ -15,10 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A source holds its tokens at most this long for a step's first prices.
-constexpr double kMaxHoldSeconds = 5;
 // A layer's first step starts at its full pace if it takes at least this long, since feedback then
-// makes up for its first routes. A step of half that time starts at a quarter of its pace.
+// makes up for its first routes; up to twice as long if its mean link is nearly the busiest. A step
+// of half that time starts at a quarter of its pace.
 constexpr double kMinUnslowedSeconds = 0.7;
 // Sources classify a step by the root's estimate for its layer, so that they agree: reports of only
 // the unpaced ones would bias the prices. An own estimate of this many times that shows new demand.
@@ -230,8 +229,10 @@ class TreeRouter final : public Router {
       const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
       double seconds = std::max<double>(context_.ConvertToLinkSeconds(bytes), layer.start_seconds);
       if (is_paced && IsAdaptive() && !surcharges && context_.is_latest_step_skewed) {
-        seconds = std::max(seconds, std::min(kMaxHoldSeconds,
-                                             kMinUnslowedSeconds * kMinUnslowedSeconds / seconds));
+        const double full_pace_seconds =
+            kMinUnslowedSeconds * std::max(1.0, 2 * mean_bytes / peak_bytes);
+        seconds = std::max(
+            seconds, std::min(kMaxHoldSeconds, full_pace_seconds * full_pace_seconds / seconds));
       }
       batch->SetSchedule(
           now, {.timeout_seconds = static_cast<float>(is_held ? kMaxHoldSeconds : 0),

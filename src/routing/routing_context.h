@@ -47,6 +47,9 @@ inline constexpr double kControlShare = 0.05;
 // Without prices, the busiest link has at least this many times the mean load (measured: 1.6-2).
 inline constexpr double kUnpricedPeakRatio = 1.5;
 
+// A source waits at most this long for a step's first prices.
+inline constexpr double kMaxHoldSeconds = 5;
+
 // The first prices of a step arrive after about this time on a large cluster. A shorter step is
 // sent at once, on the prices that its layer has.
 inline constexpr double kMinGuidedSeconds = 0.06;

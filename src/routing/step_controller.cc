@@ -211,12 +211,11 @@ double StepController::ComputeRoundTripCount() const {
 double StepController::GetFeedbackSeconds(bool is_solving) const {
   if (!objectives_) return 0;
   const double count = ComputeRoundTripCount();
-  const double round_trip_seconds =
-      ConvertToSeconds(std::max(round_trip_time_, levels_.round_trip_time));
-  const double solver_seconds =
-      is_solving ? GetSolverBatchSeconds() * solver_token_limit_ / solver_.GetBatchSize() : 0;
-  return std::min(kMaxFeedbackFactor * expected_seconds_, count * round_trip_seconds) +
-         count * solver_seconds;
+  const Duration round_trip_time = std::max(round_trip_time_, levels_.round_trip_time);
+  const double solver_seconds = is_solving ? EstimateSolverSeconds(solver_token_limit_) : 0;
+  return std::min(kMaxFeedbackFactor * expected_seconds_,
+                  count * ConvertToSeconds(round_trip_time)) +
+         std::min(kMaxHoldSeconds, count * solver_seconds);
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
@@ -315,14 +314,14 @@ Time StepController::GetNextWaveTime() const {
   return next_wave_time_;
 }
 
-double StepController::GetSolverBatchSeconds() const {
-  return solver_.GetBatchSize() *
+double StepController::EstimateSolverSeconds(int token_count) const {
+  return token_count *
          (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
 }
 
 void StepController::RunSolver(Time now) {
   const Duration batch_time =
-      ConvertToDuration(GetSolverBatchSeconds() /
+      ConvertToDuration(EstimateSolverSeconds(solver_.GetBatchSize()) /
                         (is_sending_finished_ && !IsHolding() ? kBackgroundSolverShare : 1));
   solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
   for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
@@ -400,7 +399,11 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
   // Only the first and the last corrections are urgent.
   const double spaced_seconds = context_.options.wave_spacing *
                                 std::min(remaining_seconds, paced_seconds - remaining_seconds);
-  double seconds = std::max(min_seconds, IsSolving() ? 0 : spaced_seconds);
+  // The solver's final prices are sent at once.
+  const double solver_seconds =
+      EstimateSolverSeconds(solver_token_limit_ - solver_.GetRoutedCount());
+  double seconds = IsSolving() ? std::clamp(solver_seconds, GetMinWaveSeconds(), min_seconds)
+                               : std::max(min_seconds, spaced_seconds);
   if (remaining_seconds < 1.5 * seconds) seconds = remaining_seconds;
   schedule.released_share = static_cast<float>(seconds / remaining_seconds);
   schedule.timeout_seconds = static_cast<float>(seconds);
@@ -435,11 +438,12 @@ void StepController::StoreLevels(Wave& wave) {
   wave.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) * sample_count_ /
                                               sampled_batch_token_count_);
   wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
-  // If the layer's prices did not suffice for this step, the next one probably needs the solver
-  // too.
+  // The next step probably needs the solver too, if the demand has changed or has little margin.
+  const bool needs_solver =
+      solver_token_limit_ > 0 &&
+      (!levels_.phase.empty() || ComputeRoundTripCount() > kMinRoundTripCount);
   if (!request_.is_optional)
-    wave.start_seconds =
-        static_cast<float>(GetFeedbackSeconds(solver_token_limit_ > 0 && !levels_.phase.empty()));
+    wave.start_seconds = static_cast<float>(GetFeedbackSeconds(needs_solver));
   levels_ = {objectives_->phase.GetLevels(),
              objectives_->overlap.GetLevels(),
              request_.step,
