@@ -1,6 +1,7 @@
 #include "control/registry/job.h"
 
 #include <algorithm>
+#include <set>
 
 namespace hulmesh {
 namespace {
@@ -157,8 +158,10 @@ void Job::ApplyEntry(const ClientAttached& entry) {
   if (entry.is_joining && !was_joining) client->join_failure.reset();
   if (entry.is_joining) used_end_index = std::max(used_end_index, entry.next_index);
 
+  std::set<ClientId> affected_clients{client_id};  // Only they can be left without a rank.
   ranks.UpdateEach([&](JobRank& rank) {
     if (!entry.owned_ranks.Contains(rank.rank)) return;
+    affected_clients.insert(rank.client);
     const bool is_new_owner = std::exchange(rank.client, client_id) != client_id;
     if (!entry.connected_ranks.Contains(rank.rank)) {
       if (is_new_owner) LoseRank(*this, rank, 0);
@@ -178,7 +181,8 @@ void Job::ApplyEntry(const ClientAttached& entry) {
     rank.end_index = JobRank::kNoEnd;
   });
   std::erase_if(clients, [&](const JobClient& other) {
-    return std::ranges::find(ranks, other.description.id, &JobRank::client) == ranks.end();
+    return affected_clients.contains(other.description.id) &&
+           std::ranges::find(ranks, other.description.id, &JobRank::client) == ranks.end();
   });
 }
 
