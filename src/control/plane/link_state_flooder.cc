@@ -8,7 +8,9 @@ constexpr Duration kFloodInterval = std::chrono::milliseconds(2);
 // Each version of a state reaches all machines. So a starting machine waits for its other links,
 // after each one for this time per machine of the cluster. Measurements: journal/scale-4096.md.
 constexpr Duration kLinkWaitPerMachine = std::chrono::microseconds(500);
-constexpr int kMaxStartFloodCount = 32;  // In that time.
+// It floods up to twice this often in that time. With equal intervals, the messages of all machines
+// would be in flight at once.
+constexpr int kMinStartFloodCount = 31;
 
 // Returns whether over a third of the other links that leave this machine's host are slow.
 bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
@@ -133,8 +135,9 @@ void LinkStateFlooder::ScheduleFlood() {
   flood_time_ = last_flood_time_ + kFloodInterval;
   if (state_.record.epoch != 0) return;
   const Topology& topology = state_.config.topology;
+  const int flood_count = kMinStartFloodCount + state_.machine % kMinStartFloodCount;
   const Duration link_wait = kLinkWaitPerMachine * topology.GetMachineCount();
-  flood_time_ = std::max(flood_time_, last_flood_time_ + link_wait / kMaxStartFloodCount);
+  flood_time_ = std::max(flood_time_, last_flood_time_ + link_wait / flood_count);
   for (Port port = 0; port < kPortCount; ++port) {
     if (topology.HasLink(MakeLinkId(state_.machine, port)) && !proven_ports_[port])
       flood_time_ = std::max(flood_time_, link_wait_end_);
