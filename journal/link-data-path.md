@@ -66,3 +66,14 @@ PSS grew from 3.4 to 7.8 GB over 420 steps, because each node kept the largest b
 each node's turn comes. Pools now release the chunks that were unused for a whole interval. An interval of
 5 s held `reference` at 2.5 GB, but `malloc_trim` then also took the memory that is free between two steps,
 and zeroing rose to 7% of the profile at 10x10x10. The interval under load is 30 s.
+
+## The hash, compiled in
+
+XXH3 is compiled into the program for three instruction sets, since conda's `libxxhash` lacks the dispatching functions. That costs no time. One thread on cached data with AVX-512, median of 21 alternating rounds, in ns:
+
+| Bytes; parts | 64; 1 | 2,048; 1 | 14,336; 1 | 262,144; 1 | 2,048; 2 | 262,144; 16 |
+|---|---|---|---|---|---|---|
+| Debian's shared library | 5.0 | 43 | 214 | 4,070 | 93 | 4,130 |
+| Compiled in | 5.2 | 42 | 212 | 3,990 | 67 | 3,800 |
+
+Only the short hash of two parts differs by more than the rounds do: 83 to 116 ns against 57 to 78. The hashes are equal.
