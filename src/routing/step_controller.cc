@@ -211,11 +211,14 @@ double StepController::ComputeRoundTripCount() const {
 double StepController::GetFeedbackSeconds(bool is_solving) const {
   if (!objectives_) return 0;
   const double count = ComputeRoundTripCount();
-  const Duration round_trip_time = std::max(round_trip_time_, levels_.round_trip_time);
-  const double solver_seconds = is_solving ? EstimateSolverSeconds(solver_token_limit_) : 0;
-  return std::min(kMaxFeedbackFactor * expected_seconds_,
-                  count * ConvertToSeconds(round_trip_time)) +
-         std::min(kMaxHoldSeconds, count * solver_seconds);
+  const double seconds =
+      count * ConvertToSeconds(std::max(round_trip_time_, levels_.round_trip_time));
+  const double max_seconds = kMaxFeedbackFactor * expected_seconds_;
+  if (!is_solving) return std::min(max_seconds, seconds);
+  // If the feedback will be too short, hardly any token may precede the solver's prices.
+  if (count > kMinRoundTripCount && seconds > max_seconds) return kMaxHoldSeconds;
+  return std::min(max_seconds, seconds) +
+         std::min(kMaxHoldSeconds, count * EstimateSolverSeconds(solver_token_limit_));
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
