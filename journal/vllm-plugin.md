@@ -92,3 +92,15 @@ The loss is mostly waiting. With one thread and eight requests, the worker proce
 and for the scheduler at each hop; these were not separated. A second thread gained nothing. Measure on an idle host before changing the design.
 
 **Not run:** a GPU, vLLM's own quantized kernels, several hosts, and a model with over 1.3 billion parameters.
+
+Figures from an idle host, and the cause of that waiting, are in [layer-alignment.md](layer-alignment.md).
+
+## Installation
+
+`scripts/package` built wheels for Python 3.11 to 3.14. For 3.11, 3.12 and 3.13, the wheel's file and `pip install git+file://...` each ran the quick start and a benchmark: in a fresh virtual environment,
+and in an activated conda environment with its own xxhash, fmt and OpenSSL. A git URL compiles the project, so it needs the build packages of `scripts/packages.txt`.
+
+## A job for each request
+
+On a busy host, new jobs a second had halved within two minutes. That was the host. A cluster that had run 6,000 jobs of 24 steps started 21.0, 21.0, 18.9 and 21.6 a second,
+and a new one in between 23.7, 22.0, 17.6 and 24.2. etcd's CPU time for a job stayed at 19 to 23 ms, and no process grew by 3 MB.
