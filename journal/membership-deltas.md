@@ -65,4 +65,4 @@ Real processes on a host with a load of 100 to 200. With deltas, `up` of 12x12x1
 and another fifth the kernel's allocation of pages. So states are now sent in messages of 8 KiB and decoded one by one, and a machine without an epoch searches at most once a second while links are missing.
 
 16x16x16 then did not serve within 150 s, in which it got 1,100 s of CPU time. A quarter was still the search, which read the 208 bytes of each state, and many machines were candidates of components that the overload had split.
-The search now reads one byte a machine. That has not been measured on 4,096 processes.
+The search now reads one byte a machine. That was not enough: see [4,096 machines](scale-4096.md).

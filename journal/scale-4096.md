@@ -1,0 +1,93 @@
+# 4,096 machines on one host
+
+## Problem
+
+16x16x16 is the check that nothing grows faster than it must. Version 0.4.0 needed 91 s for `up` and 10 MB a node; `simulate` took 10.1 GB and `plan` 3.3 GB.
+After [epoch deltas](membership-deltas.md) and hedging, the cluster did not serve at all within 70 s on 32 idle cores, although 12x12x12 took 5 s.
+
+Figures are from real processes unless they name the simulator or the planner. The cases are `scripts/measure 'scale/*'`: hidden size 7168, half as many experts as machines, two replicas, unlimited links.
+
+## Result
+
+32 cores, before the last four changes of the start below. One run each.
+
+| | 8x8x8 | 16x16x16 |
+|---|---|---|
+| `up`, s | 0.8 | 26 to 29 |
+| Median step with 4 tokens; the first over it | 0.12 s; 1.2 | 2.2 s; 1.2 |
+| MB a node, with 4 tokens; with 1 | 4.66; 4.33 | 5.34; 4.34 |
+| CPU time of a record hop with 4 tokens; with 1, us | 46; 69 | 51; 110 |
+| Control bytes a machine and step, with 4 tokens | 366 | 5,775 |
+
+## The collapse
+
+The profile of the failed start had 14% in the search for the component, 10% in `ListLosses` and 5% in `MakeView`, so I first blamed the cost of a view. The log showed the loop that kept it busy:
+
+1. A candidate with a quorum wrote an epoch 3 s after its own start, whether or not states were still arriving. It had 2,152 members.
+2. Each other machine had an empty disk, so it checked that epoch in etcd. 2,447 of them logged a timeout, and the root resigned.
+3. A machine that joins a later epoch publishes a loss on each link. Every member then rebuilt a map of all losses for each flood.
+
+Now a starting machine reads etcd only when its component has not grown for 3 s, or, as a candidate, when the states have settled. Most are admitted before that, and never read it.
+The cost: a starting machine that meets a foreign or obsolete epoch finds out after 3 s instead of 0.2 s. It serves nothing meanwhile.
+
+## Each change by itself
+
+CPU seconds of all nodes until `up` returns, on 8 cores of a busy host. Repeated runs differ by up to 40%, so only the large differences count.
+
+| Change | 10x10x10 | 12x12x12 | MB of an idle node, 12x12x12 |
+|---|---|---|---|
+| Before | 33, 33 | 86, with two epochs | 4.58 |
+| Link states share their common fields and their encoding; no view unless those change; the rule above | 23, 27 | 71 | 4.27 |
+| A machine publishes its state once its links are up; forks share the configuration | 23, 28 | | 0.09 less on 10x10x10 |
+| And no huge pages with over 1,024 nodes on a host | Does not apply | 39 | 2.23 |
+| Shared tables and linear trees, below | | 47, 49 | 1.88 |
+| A barrier after the nodes' constructors, and fewer floods at the start | | 53, 57 | 1.74 |
+| A state that repeats the previous one's fields has 43 bytes instead of 110 | | 41, 40, against 34, 53 | 1.43 |
+
+The wait for links shows no gain at these sizes, where a node's links come up within one round anyway. With it, 12x12x12 sent 5.3 states for each pair of machines, which is one version of each.
+
+**The barrier helps only on 16x16x16.** Without it, half of the nodes had finished their constructors after 5.8 s, but 90% only after 18.4 s and the last after 24.9 s; `up` took 26 to 29 s.
+A restart, which creates no directories, took 14.4 s. Each late node caused seven more floods, which kept all CPUs busy and so delayed the next one. I did not find the call in which they waited.
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| Dijkstra's algorithm with a queue for links of cost 1, a counting sort of the sweeps, loops by machine | CPU seconds of four kills, with 6 s of heartbeats, 12x12x12 | 31.0 | 26.4 |
+| Without huge pages, a link asks at each splice what its receiver has read | MB a node, 4 tokens, 12x12x12 | 4.71 | 4.41 |
+| **Rejected:** no splice at all there | The same; CPU seconds a step | 4.71; 12.2 | 3.87; 14.1 |
+
+## Memory of the simulator and the planner
+
+Each simulated machine had about 800 bytes for each other one, and 2.5 GB allow 150. heaptrack on 10x10x10, in bytes for each pair of machines:
+
+| Table | Before | After | How |
+|---|---|---|---|
+| Link states | 249 | 57 | Incarnation, version and sessions; the rest is shared |
+| The router's graph and its view | 129 | 0 | `LinkGraph::MakeShared` |
+| A job's ranks, in the registry and the snapshot | 73 | 0 | `SharedVector` |
+| Noise, turns and scratch arrays of a route builder | 48 | 0 | Eight shared tables of noise; scratch arrays per thread; turns on first use |
+| The epoch's record, three times, and the log's tail | 64 | 0 | `SharedVector` |
+| Capacities, compute loads and link costs | 78 | 0 | `SharedVector` |
+
+| Option | Verdict |
+|---|---|
+| The simulator hands its nodes common tables | Not built. Nodes disagree during a fault, and that is what it tests |
+| A table of all values by hash | Not built. Snapshots end on other threads, so it would need a lock |
+| **Compare a new value with the 16 latest of its type and thread** | Chosen. Machines compute equal values at about the same time, and a miss costs only memory |
+
+Sharing is by content and the values are immutable, so no machine sees another's state. It also removes the copies within a real node.
+
+| 16x16x16, peak RSS | 0.4.0 | Now |
+|---|---|---|
+| `simulate`, 5 steps with a kill | 10.1 GB | 2.33 GB, 111 s |
+| `plan`, 2 steps of 32 tokens | 3.3 GB | 0.58 GB, 6 s |
+
+**A regression on the way.** One flood interval for all starting machines put every state in flight at the same instant: 4.4 GB. Shorter states gave 2.7 GB, and intervals that differ by machine 2.3 GB.
+
+Fault campaigns (`simulate --torus SHAPE --campaign A-B`) found no violation in 12 seeds on 8x8x8 (142 faults, 45 s a seed) and 4 on 10x10x10 (26 faults, 156 s a seed). CI runs none of that size.
+
+## What stands in the way
+
+- **Control bytes.** An idle link sends heartbeats, about 750 bytes a second for a machine on 12x12x12, and 128 nodes on a core make a step 18 times as long as on 8x8x8.
+- **A kill** costs each machine about 3 ms on 12x12x12: it searches the component, and rebuilds the view, the graph and three trees. All are linear, and only incremental versions would be cheaper.
+- **Monitoring.** For 2 minutes after a status query, the root collects the counts of all experts after each step: 3.6 kB a machine on 12x12x12 with 864 experts.
+- **A client for each rank** is not measured at this size. The root's checks of an attachment still look up the client of every rank in a list.
