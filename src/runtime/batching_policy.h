@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "dataplane/api/step_progress.h"
+#include "runtime/polling_policy.h"
 
 namespace hulmesh {
 
@@ -77,6 +78,23 @@ class BatchingPolicy {
       step_end_time_ = round_start + progress.remaining_time;
     const Seconds delay = std::min(std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes)),
                                    GetTailDelay(round_start));
+    return round_start + std::chrono::duration_cast<Duration>(delay);
+  }
+
+  // Returns another lower bound of that start, also for a node with CPUs to itself. If its open
+  // tokens are the work of many rounds, its neighbors have work too, and their input need not wake
+  // it. Measurements: journal/time-fast-links.md.
+  [[nodiscard]] Time GetPipelinedRoundTime(std::size_t link_bytes, Time round_start,
+                                           const StepProgress& progress,
+                                           std::size_t open_result_bytes) const {
+    if (open_result_bytes <= PollingPolicy::kMaxOpenResultBytes ||
+        link_bytes >= kSufficientRoundBytes)
+      return round_start;
+    auto delay =
+        std::min<Seconds>({2 * kBusyDelayPerNodeOfCpu, progress.elapsed_time * kElapsedShare,
+                           progress.remaining_time * kRemainingShare});
+    if (link_bytes_per_second_ > 0)
+      delay = std::min(delay, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
     return round_start + std::chrono::duration_cast<Duration>(delay);
   }
 

@@ -45,6 +45,22 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
   EXPECT_LE(get_delay(500s, 1000s), BatchingPolicy::kMaxDelay);
 }
 
+TEST(BatchingPolicyTest, DelaysSmallRoundOnlyWithManyOpenTokensInTheMiddleOfAStep) {
+  constexpr std::size_t kManyBytes = PollingPolicy::kMaxOpenResultBytes + 1;
+  BatchingPolicy policy(0, /*emulates_links=*/false, /*nodes_per_cpu=*/1);
+  const auto get_delay = [&](std::size_t link_bytes, StepProgress progress, std::size_t open) {
+    return policy.GetPipelinedRoundTime(link_bytes, 1s, progress, open) - 1s;
+  };
+  EXPECT_GT(get_delay(1000, {100ms, 100ms}, kManyBytes), 1ms);
+  EXPECT_LT(get_delay(1000, {100s, 100s}, kManyBytes), BatchingPolicy::kMinPeriod);
+  EXPECT_EQ(get_delay(1000, {100ms, 100ms}, kManyBytes - 1), 0ms);
+  EXPECT_EQ(get_delay(BatchingPolicy::kSufficientRoundBytes, {100ms, 100ms}, kManyBytes), 0ms);
+  EXPECT_EQ(get_delay(1000, {0ms, 100ms}, kManyBytes), 0ms);
+  EXPECT_EQ(get_delay(1000, {100ms, 0ms}, kManyBytes), 0ms);
+  policy.SetLinkRate(10e9 / 8);  // A longer delay would let the kernel's queue run empty.
+  EXPECT_LT(get_delay(1000, {100ms, 100ms}, kManyBytes), 200us);
+}
+
 TEST(BatchingPolicyTest, ShortensDelayOfBusyLinksAroundTheEndOfAStep) {
   BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
   Time now = 1s;

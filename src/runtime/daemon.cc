@@ -130,18 +130,20 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.FinishRound(link_bytes, next_round_time_ - start);
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
     contention_.RecordStall(poller_.TakeStallTime(), start);
-    const bool expects_input = polling_.ExpectsInputAfter(
-        {{start, link_bytes, node_.GetInlineTokenCount() * config_.GetResultRowBytes(),
-          progress.minimum_duration},
-         next_round_time_ - start,
-         node_.HasStepInFlight(),
-         node_.GetSentStepBytes(),
-         clients_.IsAnyComputing()});
+    const std::size_t open_bytes = node_.GetInlineTokenCount() * config_.GetResultRowBytes();
+    const bool expects_input =
+        polling_.ExpectsInputAfter({{start, link_bytes, open_bytes, progress.minimum_duration},
+                                    next_round_time_ - start,
+                                    node_.HasStepInFlight(),
+                                    node_.GetSentStepBytes(),
+                                    clients_.IsAnyComputing()});
     const bool was_polling = IsPolling();
     poller_.FinishRound(link_bytes, expects_input, poll_time_);
     // Otherwise the next layer would wake the planes of a token's tree one after another.
     if (!was_polling && IsPolling()) std::ranges::for_each(data_threads_, &DataThread::Wake);
     if (has_client_backlog_) next_round_time_ = start;
+    next_round_time_ = std::max(
+        next_round_time_, batching_.GetPipelinedRoundTime(link_bytes, start, progress, open_bytes));
     trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
 
