@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "dataplane/api/step_progress.h"
-#include "runtime/polling_policy.h"
 
 namespace hulmesh {
 
@@ -47,6 +46,9 @@ class BatchingPolicy {
   // A node that moves more in a round needs more than its share of the CPUs.
   static constexpr std::size_t kSufficientRoundBytes = 600 << 10;
 
+  // The results of a thread's open tokens exceed this only in large steps.
+  static constexpr std::size_t kMaxOpenResultBytes = 4 << 20;
+
   // An emulated wire makes up for a delay afterwards. A real link is idle once its kernel queue is.
   static constexpr Duration kMaxRealLinkDelay = std::chrono::milliseconds(3);
 
@@ -87,8 +89,7 @@ class BatchingPolicy {
   [[nodiscard]] Time GetPipelinedRoundTime(std::size_t link_bytes, Time round_start,
                                            const StepProgress& progress,
                                            std::size_t open_result_bytes) const {
-    if (open_result_bytes <= PollingPolicy::kMaxOpenResultBytes ||
-        link_bytes >= kSufficientRoundBytes)
+    if (open_result_bytes <= kMaxOpenResultBytes || link_bytes >= kSufficientRoundBytes)
       return round_start;
     auto delay =
         std::min<Seconds>({2 * kBusyDelayPerNodeOfCpu, progress.elapsed_time * kElapsedShare,

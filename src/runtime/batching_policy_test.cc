@@ -46,7 +46,7 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
 }
 
 TEST(BatchingPolicyTest, DelaysSmallRoundOnlyWithManyOpenTokensInTheMiddleOfAStep) {
-  constexpr std::size_t kManyBytes = PollingPolicy::kMaxOpenResultBytes + 1;
+  constexpr std::size_t kManyBytes = BatchingPolicy::kMaxOpenResultBytes + 1;
   BatchingPolicy policy(0, /*emulates_links=*/false, /*nodes_per_cpu=*/1);
   const auto get_delay = [&](std::size_t link_bytes, StepProgress progress, std::size_t open) {
     return policy.GetPipelinedRoundTime(link_bytes, 1s, progress, open) - 1s;

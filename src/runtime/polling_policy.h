@@ -14,8 +14,6 @@ class PollingPolicy {
  public:
   // A batching delay of this length, or a periodic one, shows that the steps are large.
   static constexpr Duration kLongDelayPerNodeOfCpu = std::chrono::microseconds(500);
-  // So do the results of the node's open tokens, above this size.
-  static constexpr std::size_t kMaxOpenResultBytes = 4 << 20;
   // What follows a round within this time belongs to the same step or to its commit. A step whose
   // links need longer is large too.
   static constexpr Duration kStepEndTime = std::chrono::milliseconds(50);
@@ -63,7 +61,7 @@ class PollingPolicy {
 
  private:
   [[nodiscard]] bool AllowsPolling(const ShardRound& round, bool is_step_long) {
-    if (is_step_long || round.open_result_bytes > kMaxOpenResultBytes ||
+    if (is_step_long || round.open_result_bytes > BatchingPolicy::kMaxOpenResultBytes ||
         round.minimum_step_duration > kStepEndTime) {
       long_step_end_.store(round.start_time + pause_, std::memory_order_relaxed);
     }

@@ -59,7 +59,7 @@ TEST(PollingPolicyTest, PausesLongerAfterALargeStepIfNodesShareACpu) {
 
 TEST(PollingPolicyTest, StopsAllThreadsDuringALargeStepOfOnePlane) {
   for (const PollingPolicy::ShardRound& round :
-       {PollingPolicy::ShardRound{kStart, 1000, PollingPolicy::kMaxOpenResultBytes + 1},
+       {PollingPolicy::ShardRound{kStart, 1000, BatchingPolicy::kMaxOpenResultBytes + 1},
         PollingPolicy::ShardRound{kStart, 1000, 0, /*minimum_step_duration=*/100ms}}) {
     PollingPolicy policy(/*nodes_per_cpu=*/1, /*is_short_of_cpus=*/false);
     EXPECT_FALSE(policy.ExpectsPlaneInputAfter(round));
