@@ -52,6 +52,30 @@ CPU microseconds a token, from `perf`. The ring's run had much stolen time.
 | The rest, in hundreds of functions | 41 | 109 | 79 | 167 |
 | **Total; busy cores** | **230; 23** | **454; 21** | **375; 14** | **684; 19** |
 
+## Changes
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| **Backlogs bypass the cache:** the client's rings, held sums, the batch, the outputs and a holder's blocks, from 2 MiB on | An ordinary store first loads a line that nobody reads | Quiet, in the two rounds below: fast 375 and 289 ms instead of 423 and 316; client 547 and 547 instead of 657 and 556. That prototype had no threshold, and left out the blocks and the outputs. Nothing on the busy host |
+| **With a worker, a data thread's window is 1 MiB instead of 2** | The backlog of requests and replies overflowed the rings | Quiet: 631 and 493 ms instead of 657 and 556. Busy: 433 and 392 instead of 487 and 498 |
+| **Data threads copy a row, and wake the client, outside the lock of the node's output** | Off-CPU stacks showed them asleep on a lock for 14% of the time. Its holder was copying, in a system call, or preempted | Busy: 46,000 waits for that lock in 4 client steps, and then fewer than 2,500. The step took 409-480 ms instead of 436-509 |
+| **Built-in experts write their terms where those wait** | It saves the copy of 57 kB a token | Busy: 114-123 us a token instead of 119-133 |
+| **A node with over 4 MiB of open results starts a small round at most each 1.3 ms** | On 3x3x3, sockets and wake-ups took 40% of the CPU time | Busy, 3x3x3: 207-245 us a token instead of 215-248, at an equal step time. 2x2x2 with one thread: 299-331 ms instead of 325-350, and 0.3 GB more. No change with 96 tokens |
+| **A two-call step's terms are pooled, and the client's large buffers use huge pages** | `malloc` mapped and unmapped them in each step | Busy, PyTorch, 2,048 tokens, with all other changes: 2.75-2.86 CPU seconds a step in the nodes instead of 2.84-3.17, and 1.76-1.89 in the ranks instead of 1.98-2.12 |
+
+## Hard cases
+
+Before those changes, except for TCP. Quiet host unless stated, one run each.
+
+| Case | Step, ms | CPU us a token: nodes; client | Finding |
+|---|---|---|---|
+| Fast and client, in the same minutes | 316; 556 | 217; 270 and 133 | |
+| `--workload incast`, with one very hot machine | 371; 656 | 233; 275 and 117 | 17% slower |
+| `--workload prefill`, uneven batches, client | 169-410 | 251 and 118 | A token costs the same |
+| 16,384 tokens, client | 2,041 | 252 and 118 | Linear, and 2.4 GB in all nodes |
+| Fast over TCP, 8 hosts on loopback, busy | | 138 in the data threads, against 115 | `sendmsg` copies, and rows are compressed |
+| PyTorch, 2,048 BF16 tokens, busy: `exchange`; two calls | | 149 and 57; 183 and 125 | Of the 125, PyTorch's own page faults and `munmap` are about a third. One thread a rank does the work between the calls |
+
 ## What did not help
 
 Quiet host, median step in ms, in the two rounds with the least stolen time. `experiments/fast_link_options.patch` has the switches, for that commit.
