@@ -40,4 +40,4 @@ Real processes on loopback hosts, beside other load: `experiments/planned_change
 | 20 on 5 hosts, two runs | 0.49, 0.30 s | 23, 13 ms | 9.8, 9.2; 45, 23 ms |
 | 64 on 16 hosts | 0.53 s | 23 ms | 10.5; 28 ms |
 
-No step failed. With a new address, the neighbors first need their next poll of etcd, as for a spare. While machines are absent, the root expects more links, and so admits a returning machine later.
+No step failed. The history checker passed growth by a host of 128 machines to 512, with crashes of that host, followed by two changes of the settings. With a new address, the neighbors first need their next poll of etcd, as for a spare. While machines are absent, the root expects more links, and so admits a returning machine later.

@@ -77,6 +77,18 @@ def test_larger_deferred_host_does_not_evict_the_cluster(create_hosts):
     hosts.assert_stored(*stored)
 
 
+def test_host_without_a_neighboring_member_is_told_so(create_hosts):
+    options = {"a": "z=0", "b": "z=1 deferred", "c": "z=2 deferred", "d": "z=3 deferred"}
+    hosts = create_hosts(torus="2x1x4", **options)
+    hosts.start("a")
+    hosts.start("c", "--no-wait", create=False)
+    wait_until(
+        lambda: "a link to a member" in hosts.run("c", "up", "--timeout=1", check=False).stderr
+    )
+    hosts.start("b", create=False)
+    wait_until(lambda: hosts.get_status()["absent_machines"] == [6, 7])
+
+
 @pytest.mark.parametrize(
     ("options", "flags", "cause"),
     [

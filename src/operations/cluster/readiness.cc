@@ -53,6 +53,9 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
   }
   const NodeStatus& status = report->status;
   if (status.epoch == 0) return fmt::format("machine {} has no epoch; is etcd up?", machine);
+  if (!status.is_serving && config.deferred_machines.Contains(machine))
+    return fmt::format("machine {} has not joined; a deferred host needs a link to a member",
+                       machine);
   if (status.is_serving && status.has_all_links &&
       status.member_count == status.expected_member_count) {
     return "";
