@@ -33,7 +33,9 @@ namespace hulmesh {
 namespace {
 
 // A process that wakes up then does not preempt another in the middle of its round, which would
-// evict that round's data from the cache. It affects only speed, so a refusal is ignored.
+// evict that round's data from the cache. But each hop waits for the time slice of a busy program,
+// so it suits only nodes that share CPUs. It affects only speed, so a refusal is ignored.
+// Measurements: journal/time-decode.md.
 void SelectBatchScheduling() {
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);
@@ -376,11 +378,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
 void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& config,
                MachineId machine, CpuContention& contention, StartBarrier& barrier) {
-  SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   ReserveDescriptorTable();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const auto node_count = std::ssize(LoadDeployment(state_directory).GetLocalMachines(config));
+  if (node_count > GetAvailableCpuCount()) SelectBatchScheduling();
   if (node_count > kMaxHugePageNodeCount) {
     ChunkPool::DisableHugePages();
     SpliceSender::ReleaseChunksEarly();
