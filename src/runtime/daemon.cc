@@ -133,12 +133,13 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
     contention_.RecordStall(poller_.TakeStallTime(), start);
     const std::size_t open_bytes = node_.GetInlineTokenCount() * config_.GetResultRowBytes();
-    const bool expects_input =
-        polling_.ExpectsInputAfter({{start, link_bytes, open_bytes, progress.minimum_duration},
-                                    next_round_time_ - start,
-                                    node_.HasStepInFlight(),
-                                    node_.GetSentStepBytes(),
-                                    clients_.IsAnyComputing()});
+    const bool expects_input = polling_.ExpectsInputAfter(
+        {{start, link_bytes, open_bytes, progress.minimum_duration},
+         next_round_time_ - start,
+         node_.HasStepInFlight(),
+         node_.GetSentStepBytes(),
+         clients_.IsAnyComputing(),
+         !data_threads_.empty() && open_bytes > 0 && !node_.HasBusyPlanes()});
     const bool was_polling = IsPolling();
     poller_.FinishRound(link_bytes, expects_input, poll_time_);
     // Otherwise the next layer would wake the planes of a token's tree one after another.

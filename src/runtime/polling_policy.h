@@ -35,6 +35,7 @@ class PollingPolicy {
     bool has_open_tokens = false;
     std::uint64_t sent_step_bytes = 0;  // Of dispatch and combine records, since the node's start.
     bool is_worker_computing = false;   // Its calls are long, and need the CPUs.
+    bool has_small_batch = false;       // The node's thread has tokens, and its planes have none.
   };
 
   // With `is_short_of_cpus`, the node never polls: the network stack needs its CPU.
@@ -49,8 +50,10 @@ class PollingPolicy {
     const bool has_sent_tokens =
         std::exchange(sent_step_bytes_, round.sent_step_bytes) != round.sent_step_bytes;
     if (has_sent_tokens || round.has_open_tokens) commit_end_ = now + kStepEndTime;
-    return AllowsPolling(round.shard,
-                         round.batching_delay >= long_delay_ || round.is_worker_computing) &&
+    const bool is_step_long = round.batching_delay >= long_delay_ || round.is_worker_computing;
+    // A whole small pass could otherwise fall into the pause after a large step.
+    if (round.has_small_batch && !is_step_long && pause_ < kSharedCpuPause) long_step_end_ = Time{};
+    return AllowsPolling(round.shard, is_step_long) &&
            (round.has_open_tokens || (round.shard.link_bytes > 0 && now < commit_end_));
   }
 

@@ -57,6 +57,19 @@ TEST(PollingPolicyTest, PausesLongerAfterALargeStepIfNodesShareACpu) {
   EXPECT_TRUE(policy.ExpectsInputAfter({.shard = {kStart + 1s}, .has_open_tokens = true}));
 }
 
+TEST(PollingPolicyTest, SmallBatchEndsThePauseUnlessNodesShareACpuOrTheWorkerComputes) {
+  for (const int nodes_per_cpu : {1, 2}) {
+    PollingPolicy policy(nodes_per_cpu, /*is_short_of_cpus=*/false);
+    PollingPolicy::Round round{.shard = {kStart},
+                               .has_open_tokens = true,
+                               .is_worker_computing = true,
+                               .has_small_batch = true};
+    EXPECT_FALSE(policy.ExpectsInputAfter(round));
+    round.is_worker_computing = false;
+    EXPECT_EQ(policy.ExpectsInputAfter(round), nodes_per_cpu == 1);
+  }
+}
+
 TEST(PollingPolicyTest, StopsAllThreadsDuringALargeStepOfOnePlane) {
   for (const PollingPolicy::ShardRound& round :
        {PollingPolicy::ShardRound{kStart, 1000, BatchingPolicy::kMaxOpenResultBytes + 1},
