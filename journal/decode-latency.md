@@ -133,6 +133,8 @@ the planes poll while Python is the limit. In the second after its last step, a 
 
 ## What remains
 
+[Where the time goes](time-decode.md) has later measurements, and the changes for the last two of these.
+
 - With two nodes a CPU nothing was gained. That profile is flat, and about half of its work is in the kernel.
 - The last sync and commit take 4.7 ms of a pass, and the first four layers 2 ms more than later ones.
 - A worker's replies still pass the node's thread, and each layer polls all parts of the node about four times.

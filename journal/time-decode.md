@@ -58,3 +58,66 @@ No thread waits for a disk before the pass's end.
 | 32 tokens | The phases do not overlap. The shards hold the requests until the dispatch ends, then the workers compute for 2.2 ms beside idle data threads. Two of the four shards share a CPU |
 | The slowest 1% | A pass's first layer, which wakes all threads and moves them to their CPUs. In `decode_16` a shard may also hold its requests for 10 ms, since its last step was long ago |
 | Other slow layers | The hypervisor: in the runs of `decode_16`, the vCPUs together waited 7% of the wall time for a host CPU, and each layer needs all of them |
+
+## What did not help
+
+Layer p50 in us on the same kind of host. Each variant ran in turn with the unchanged program; lists are single runs. The switches are in `experiments/decode_spans.patch`
+and, below the second "Unchanged", in `experiments/polling_workers.patch`, which applies to commit f8986801.
+
+| Variant | `decode_8` | `decode_16` | 32 tokens |
+|---|---|---|---|
+| Unchanged, at e1af72a4 | 519, 517 | 1914, 2036 | 6212 |
+| Trees of the fewest hops | 524, 535 | 1988, 2275 | |
+| Ordinary stores into the link queues | 519, 523 | 1887, 2079 | 6408 |
+| And splices from 6 KiB on; no splices | 506, 545; 523, 538 | 2274, 2068; 2134, 1981 | |
+| Five times the time slice | 512, 529 | 2105, 1967 | 6246 |
+| All tokens on one data thread with a CPU of its own | 544, 570 | 2448, 1917 | |
+| No data threads, and a client thread for each rank | 746, 737 | 2138, 2044 | |
+| No syncs; nothing stored | 507, 506; 479, 478 | 2104, 1904; 2100, 1744 | Not run; 5607 |
+| Unchanged, at f8986801: no system calls between a node's threads, and no wait for a batch in the node | 498, 524 | 2106, 2526, 2304, 1958 | 6048, 5831 |
+| A CPU for each of four data threads, shared with the node's and the client's | 513, 536 | | 6261, 6305 |
+| And a second polling thread of the worker in each node's block | 517, 522 | 2005, 2202, 2522, 1906 | 5411, 5366 |
+| And one on each CPU | 548, 594 | | 5593, 5824 |
+| And those take any rank's requests that have waited 20 to 60 us | 554, 582 | 2111, 3249, 2141, 1848 | 5826, 5598 |
+| And batches of at most 60 KiB (`decode_16`) or 256 KiB | | 2363, 2912, 2304, 2099 | 5489, 5730 |
+| Non-temporal stores into the client's rings; with 32 tokens, on top of a worker's thread on each CPU | 491, 642 | 2310, 2482, 2089, 1995 | 5319, 5254 |
+| `poll` instead of `epoll` on the data threads | 518, 514 | 2115, 2346, 2093, 1865 | |
+| A data thread reads before it yields | 497, 535 | 2272, 2689, 2096, 2072 | |
+| It writes its links before its client | 535, 559 | 2300, 2412, 2075, 1954 | |
+| The caller polls, with a short time slice | 529, 578 | 2126, 2395, 2184, 1965 | |
+| 40 `pause` instructions before each yield | 512, 638 | 2153, 2603, 2137, 2001 | |
+
+**The wrong guess** was that balancing the hot machine's worker would give a fifth. The worker's threads did share the rows, but the same work then cost more:
+the worker's 8.1 ms a layer instead of 6.0, and the data threads' 24.5 instead of 22.0. A row of 14 KiB moves between two vCPUs in 1.1 us if they share an L3 cache, and otherwise in 3.6 us; half of the pairs do not.
+The second polling thread gains 9% with 32 tokens and nothing elsewhere, for about 90 lines and one more polling thread a rank, so it was not kept.
+
+The second wrong guess was that the system calls between a node's threads mattered. Without them, the data threads' loops took 1,602 us a layer instead of 1,659.
+
+## Hard cases
+
+`experiments/decode_cases.py`: one Python client, built-in experts, 2x2x2 with four data threads, on 32 Zen 5 vCPUs beside other programs (load average 90 to 320). Pass p50 in ms.
+
+| Case | 4bc7132 | Before | After |
+|---|---|---|---|
+| 57 tokens on one rank and 1 on the others | 156, 177, 164 | 840, 739, 710 | 155, 157 |
+| 1 token after a pass of 1 token; after two layers of 512 | 44; 39 | 38, 40; 64, 69 | 35, 45; 35, 54 |
+| Two layers of 512 tokens after themselves; after a small pass | 168; 159 | 86, 88; 74, 79 | 69, 84; 66, 75 |
+| CPUs of the idle cluster with its etcd, in the 2 s after its last step | 0.10 | 0.09-0.13 | 0.10-0.16 |
+
+| Change | Cause | Its gain by itself |
+|---|---|---|
+| `SCHED_BATCH` only if nodes share CPUs | Beside busy programs the data threads sleep, and a batch of over 18 tokens goes to them. Each hop then waited for a time slice | The first row. A layer of 32 tokens on each rank: 7.2 and 8.7 ms to 4.1 and 4.4. A short time slice added nothing. With SwiGLU experts on 8 cores, no change beyond the noise |
+| A small batch ends the pause of polling after a large step | The pause of 50 ms was as long as the small pass | The second row |
+| A node that starts to poll wakes all its data threads | The second layer of a pass woke them one hop after another | See the last table |
+
+With eight hosts on loopback addresses and 2.5 ms a hop, a layer of `decode_8` has 903 TCP segments in 244 packet buffers with commit 4bc7132. It now has 920 in 253 on the node's thread, and 957 in 302 on four
+data threads, whose connections are used too rarely to carry each other's acknowledgements. Hosts with four cores use the node's thread, so more packets do not explain why eight such hosts ran a pass about 10% slower than with that commit.
+
+## What stands in the way
+
+- **`decode_16` has as much work as its target allows:** 32 ms of CPU time a layer, or 0.99 ms on each CPU, against a target of 1.09 ms. The hottest machine has 1.5 times the mean.
+  The work is flat: sockets 31%, copies and checksums 20%, the worker 18%, loops and control 17%, sums 12%.
+- **`decode_8` is a chain** of 6 hops and 8 handoffs between threads. The bare sockets take 165 of the 260 us that its target leaves, and no part of the rest exceeds 100 us.
+- **A quarter of a pass of `decode_8` is outside its typical layers:** the sync and the commit, the first layers, and stolen vCPUs.
+- The step with the best estimate is a pair of rings and a worker's thread for each data thread, on the same CPU. A row would then stay in one L2 cache from the socket to its sum, and no reply would pass the node's thread.
+  By the times of those copies, that removes 11% of the work of `decode_16` and 20% with 32 tokens. `LoadExperts` would have to follow the cancelled requests of all rings.
