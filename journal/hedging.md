@@ -93,6 +93,20 @@ Simulator, the setup of `hedging_test.cc`. Each of 57 machines is paused in turn
 
 With scheduling delays of up to 0.1, 5 and 30 ms and no stall, all four send the same bytes.
 
+## A step's time in a pipelined pass
+
+Two-call steps of 9 ms took 53 to 121 ms around a fault, and under 50 in the simulator. A trace of the reports showed timeouts of 39 to 51 ms, all from the "recent step": the shorter of the last two intervals between outcomes.
+In a pipelined pass, the first outcome follows the caller's pause between passes (55 ms), and the second has one step and the commit's delay (310 ms). One-call passes end before that delay does, which had hidden it.
+
+The shortest of three intervals counts now. Real processes on a shared host, the longest step of `tail/two_call/*/2`:
+
+| Load of the host | Fault | Before, ms | After, ms |
+|---|---|---|---|
+| 60 to 160, alternating | `pause` | 103, 132, 177 | 54, 70, 70 |
+| | `cut_link` | 102, 114, 102 | 102, 115, 104; not traced |
+| About 45, traced | `pause` | | 43 |
+| | `cut_link` | | 29, 28, 52 |
+
 ## Silent faults in long steps
 
 A step whose links need 100 ms or more has no hedges, so it waits for the detection of a silent fault. Two changed lines showed what hedges would gain there: each link within a host is suspected after 320 ms, as the root's are, and long steps hedge too.

@@ -70,7 +70,8 @@ void LinkProber::RecordOutcomes() {
   const auto count =
       static_cast<std::int64_t>(total_count - std::exchange(decided_step_count_, total_count));
   if (count > 0)
-    step_intervals_ = {step_intervals_[1], (now_ - std::exchange(outcome_time_, now_)) / count};
+    step_intervals_ = {step_intervals_[1], step_intervals_[2],
+                       (now_ - std::exchange(outcome_time_, now_)) / count};
 }
 
 void LinkProber::ChargeReports() {

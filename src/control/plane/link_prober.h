@@ -58,8 +58,10 @@ class LinkProber {
   Time outcome_time_{};
   Time progress_time_{};  // Of the latest change of `call_event_count_`.
   std::uint64_t call_event_count_ = 0;
-  // Between the latest outcomes. The first steps of a cluster count as long.
-  std::array<Duration, 2> step_intervals_{std::chrono::hours(1), std::chrono::hours(1)};
+  // Between the latest outcomes. The first steps of a cluster count as long, and the first two of a
+  // pipelined pass seem so: one follows the caller's pause, and the other's commit is delayed.
+  std::array<Duration, 3> step_intervals_{std::chrono::hours(1), std::chrono::hours(1),
+                                          std::chrono::hours(1)};
   std::uint64_t decided_step_count_ = 0;
   MachineSet suspects_;                  // That are charged to the budget.
   Time next_report_time_ = Time::min();  // That the cluster's budget allows.

@@ -52,6 +52,18 @@ TEST_F(LinkProberTest, ProbesStayFrequentWhileCallsGoOnWithoutOutcomes) {
   EXPECT_LT(MeasureReportDelay(), 30ms);
 }
 
+TEST_F(LinkProberTest, FirstTwoCommitsOfAPipelinedPassDoNotLengthenTheTimeout) {
+  RunSteps(1ms);
+  machines[0]->facts.has_step_in_flight = false;
+  for (const Duration interval : {50ms, 300ms}) {
+    RunFor(interval);
+    due_step_count = 1;
+    ASSERT_TRUE(RunUntilSettled());
+  }
+  machines[0]->facts.has_step_in_flight = true;
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
 TEST(SuspectsTest, TwoReportersBlockAllLinksOfAMachine) {
   const ClusterConfig config{.topology = MakeTorus({4, 4, 1}),
                              .placement = {std::vector<ExpertId>(16, 0)},
