@@ -7,6 +7,7 @@ On one host, 512 machines share 32 cores and one disk, so their waits for a CPU 
 1. Where does the time of `reference` go on 512 hosts, at 50 Mbit/s and at the network's limit, and which machines are last?
 2. Do the data threads' gains hold over TCP between 8 hosts of 4 cores?
 3. With real latency, does hedging suspect healthy machines, and do acknowledged results survive power losses?
+4. After the first table: does the corrected router end the overloaded links that only those hosts showed?
 
 ## Method
 
