@@ -77,3 +77,24 @@ In the large steps the data threads computed for 7% of the time. The passes are 
 | 256 hosts, two replicas | Power losses of two hosts in turn, one with an etcd member | All 64 recorded histories passed: 233,546 rows, 2,350 fetches. Only those hosts were evicted; one link was out of use for 0.3 s |
 
 The clients on the hosts that lost power left no history, so no fetch of their own results was checked.
+
+## After the router's correction
+
+The cause was a price that decayed while a machine was avoided, and still applied when it recovered (NW221, NW222). On 256 other hosts, which stalled less, e1af72a4 alternated with 35a04dd0, which also has the day's other changes.
+`two_replicas` at 50 Mbit/s, three runs of 10 steps each:
+
+| | Steps with a load ratio above 1.2 | Largest ratio | Median step, s | Slowest of each run, s |
+|---|---|---|---|---|
+| Before | 4 of 30 | 2.44 | 1.26 | 2.48, 2.34, 1.62 |
+| After | 1 of 30 | 1.31 | 1.15 | 1.57, 2.27, 1.81 |
+
+The times are within these hosts' noise. Ten steps of `reference` had ratios of 0.90-0.98, and five of `incast` 0.91-0.93. The table of `reference`, after:
+
+| 256 hosts | Over the limit | Started | All sums received | Copies synced | Acknowledged | Computing; waiting for a CPU; sending; waiting for sums |
+|---|---|---|---|---|---|---|
+| The first step | 1.7 | 2 / 4 / 28 | 1029 / 1073 / 1139 | 1053 / 1090 / 1143 | 1162 / 1177 / 1231 | 8%; 6%; 65%; 14% |
+| Median of 10 | 2.3 | 0 / 1 / 9 | 1435 / 1474 / 1530 | 1455 / 1495 / 1568 | 1601 / 1618 / 1629 | 7%; 4%; 80%; 5% |
+| The slowest | 2.5 | 0 / 1 / 15 | 1431 / 1540 / 1600 | 1463 / 1557 / 1706 | 1718 / 1735 / 1811 | 7%; 5%; 45%; 32% |
+
+**What stands in the way** on these hosts: five machines were reported as short of CPU time, and `steps` found the busiest link busy for only 47-88% of a step. A stalled machine that hosts the only replica of an expert, or is a rank,
+delays every source, and no route avoids that. How much of the rest is backpressure from stalled transit machines was not measured. `steps` named a link in 9 of the 10 steps, also where it was idle for half the time.
