@@ -122,6 +122,46 @@ Simulator, 6x6x6 at 10 Mbit/s with 128 tokens and two replicas. A healthy step t
 On 64 real processes at a load of 70 to 170, the case of NW151 had load ratios of up to 1.13 with it and 1.08 without, in 24 steps each. That is too little evidence for a change that can break P5, so it was not adopted.
 It would also make the epoch of a kill wait for any pause of over 320 ms elsewhere. A long step should hedge only around links that miss their heartbeats, which needs a further field in the shards' snapshots.
 
+## The targets on a quiet host
+
+Real processes on 32 cores, `scripts/measure`, before the change for pipelined passes. Each figure is one run.
+
+| Case | Longest step, ms | Slowdown |
+|---|---|---|
+| `tail/decode`: `none` | 13 | 0.96 |
+| `pause`; `cut_link` | 27; 24 | 1.08; 0.99 |
+| `pauses_500`; `flapping_link_1000`; `frequent_faults`; `worker_pauses_300` | 33; 27; 27; 38 | 1.06; 1.06; 1.06; 1.02 |
+| `pause_each_machine`, which had 203 | 60, 73 | 1.08, 1.33 |
+| `pause_root_after_neighbor_500` | 326 | 1.22 |
+| `kill_etcd_leader`; `pause_etcd_leader` | 42, 209; 235, 234 | Up to 1.21 |
+| `tail/two_call`: `pause`; `cut_link` | 56, 71, 53; 80, 89, 121 | Up to 1.20 |
+
+The hypervisor withheld 1 to 2% of the CPU time in both runs of `pause_each_machine`, whose longest step is a maximum over 55 faults. Its second job still waits 0.2 s, when one of its own ranks is paused.
+
+| `fault/reference/*/combine` | Time ratio of the fault's step over a normal one | Of the later steps, at most |
+|---|---|---|
+| `kill_relay`; `kill_hot`; `kill_root` | 0.99; 1.02; 0.99 | 1.01 |
+| `slow_link`; `slow_hot_link`, with its recovery | 0.99; 1.02 | 1.02 |
+| `cut_link` | 1.03, but 2.01 s for 1.65, since the switch loses the link too | 0.94 |
+
+In the simulator, a kill on 512 machines adds 1.6% dispatch records.
+
+**Cost without faults.** 64 machines with 4 tokens each on unlimited links, against a build without probes. The bytes differ by under 0.2%, and the prober has 0.3% of the samples of a profile.
+The median step was 3.6, 4.0 and 68% longer on 32 cores, and 3.5, 8.9 and 15% on four, but the build with probes always ran second, and the two largest figures are from one disturbed run.
+In a balanced order on four cores of a shared host, it took 13.3 to 15.8 ms, and the other 15.3 to 16.2. So 2% of the time is neither shown nor refuted.
+
+No further cap on a step's hedges was added. A step waits for its last token, so a cap that binds wastes the hedges below it; long steps have none, and the budget of reports bounds the rounds in short ones.
+
+**Overlapping faults.** `fault/overlap` has two slow and two cut links and four killed neighbors, at hidden size 7168 on 512 processes. No token was refused or wrong.
+
+| Time over a normal step's | The faults | Next | The return | Next |
+|---|---|---|---|---|
+| 512 processes, which the CPUs limit; time ratios | 1.05 | 1.07 | 1.59 | 1.57, then 0.95 |
+| 125 processes, which the links limit | 1.46 | 1.09 | 1.12 | 0.97 |
+| Simulator, 512 machines at hidden size 1024 | 2.01 | 0.95 | 1.10 | 1.01 |
+
+The step of the faults waits for the detection of the cut links, as above. The two slow steps after the return had load ratios of 0.97 and 1.12, and appear only where the CPUs are the limit. I have not traced them.
+
 ## What still waits for the epoch
 
 - A rank of the job on the silent machine, an only replica there, and the root.

@@ -48,6 +48,23 @@ At the workers, with two prefills for each of the two kinds of expert function:
 The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200
 ([NW231](bugs/NW231-preempted-batch-lifts-the-turn-limit.md)). The prefill now shares its time with about 200 decode steps.
 
+## What stands in the way
+
+Real processes on a quiet host with 32 cores, `tail/decode/large_job/2`, and the simulator with nearly the same jobs. The times are those of the dependent job's step.
+
+| Links | Alone, ms | Beside the large job, ms | Slowdown |
+|---|---|---|---|
+| 5 Mbit/s, three runs | 9.6 | 17.8 to 18.5 | 1.84 to 1.92 |
+| 5 Mbit/s, simulator | 23.9 | 32.5 | 1.36 |
+| Unlimited, one run | 1.0 | 5.0 | 4.96 |
+
+At 5 Mbit/s both add 8 to 9 ms, which fits a wait for the record in transmission on each busy hop. The simulator's wire takes a record's time on an idle link too, as a real one does, and the emulated wire does not.
+So the ratio of 1.9 has a baseline that no wire of that rate reaches. Only smaller frames than a record would shorten the wait.
+
+On unlimited links, 64 nodes and the large job compete for 32 cores. Turns within a node were not built, and I have not measured how much of those 4 ms is a wait for a core and how much for the node's round.
+
+Beside a prefill at a worker, the longest decode step is now 0.04 s in each of four prefills, which take 7.1 to 7.2 s.
+
 ## Fetches
 
 A fetch shared the class of repairs, which gets 1/16 of a full link, although a caller waits for it. All fetches together now take turns like one job. Repairs keep their share, since they follow a fault, when steps are slow already.

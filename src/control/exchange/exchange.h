@@ -22,7 +22,7 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
 
-  // Voids the seals, and the trees of two-call steps. Precedes Transport::BeginEpoch.
+  // Voids the seals. Precedes Transport::BeginEpoch.
   void EndEpoch();
   // Follows EndEpoch before any token. Stops the expert work for all machines but `sources`.
   void BeginEpoch(const MachineSet& sources);
