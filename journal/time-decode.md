@@ -108,7 +108,9 @@ The second wrong guess was that the system calls between a node's threads matter
 |---|---|---|
 | `SCHED_BATCH` only if nodes share CPUs | Beside busy programs the data threads sleep, and a batch of over 18 tokens goes to them. Each hop then waited for a time slice | The first row. A layer of 32 tokens on each rank: 7.2 and 8.7 ms to 4.1 and 4.4. A short time slice added nothing. With SwiGLU experts on 8 cores, no change beyond the noise |
 | A small batch ends the pause of polling after a large step | The pause of 50 ms was as long as the small pass | The second row |
-| A node that starts to poll wakes all its data threads | The second layer of a pass woke them one hop after another | See the last table |
+
+**Not kept:** a node that starts to poll wakes all its data threads, so that the second layer of a pass need not wake them one hop after another. On the busy host,
+layers 2 to 5 of `decode_8` then took 3.2 and 3.3 ms together, against 2.1 and 3.1 without.
 
 With eight hosts on loopback addresses and 2.5 ms a hop, a layer of `decode_8` has 903 TCP segments in 244 packet buffers with commit 4bc7132. It now has 920 in 253 on the node's thread, and 957 in 302 on four
 data threads, whose connections are used too rarely to carry each other's acknowledgements. Hosts with four cores use the node's thread, so more packets do not explain why eight such hosts ran a pass about 10% slower than with that commit.

@@ -140,10 +140,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
          node_.GetSentStepBytes(),
          clients_.IsAnyComputing(),
          !data_threads_.empty() && open_bytes > 0 && !node_.HasBusyPlanes()});
-    const bool was_polling = IsPolling();
     poller_.FinishRound(link_bytes, expects_input, poll_time_);
-    // Otherwise the next layer would wake the planes of a token's tree one after another.
-    if (!was_polling && IsPolling()) std::ranges::for_each(data_threads_, &DataThread::Wake);
     if (has_client_backlog_) next_round_time_ = start;
     next_round_time_ = std::max(
         next_round_time_, batching_.GetPipelinedRoundTime(link_bytes, start, progress, open_bytes));

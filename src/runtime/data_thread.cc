@@ -27,7 +27,7 @@ DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard
 
 DataThread::~DataThread() {
   thread_.request_stop();
-  Wake();
+  Send({});
 }
 
 void DataThread::DeliverOutput(const PollSet& poll_set) {

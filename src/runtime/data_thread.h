@@ -31,7 +31,6 @@ class DataThread {
   // Passes the plane's output to the node. Rethrows the exception that has ended the plane.
   void DeliverOutput(const PollSet& poll_set);
 
-  void Wake() { Send({}); }
   void SendConnection(PlaneConnection connection);
   // Passes the node's input to the plane. Blocks while the thread is stalled, so that the neighbors
   // see the stall as one of the node's event loop.
