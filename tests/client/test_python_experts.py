@@ -39,20 +39,25 @@ def test_expert_function_gives_the_reference_result(cluster):
 def test_blocked_expert_calls_reach_the_concurrency_and_never_exceed_it(cluster, concurrency):
     barrier = threading.Barrier(concurrency, timeout=30)
     free_calls = threading.Semaphore(concurrency)
+    first_calls = {}
 
     def run_expert(layer, expert, rows):
         assert free_calls.acquire(blocking=False)
-        barrier.wait()
+        # A hedge after a machine's stall repeats a row, and its call must not join the barrier.
+        call = object()
+        if call in [first_calls.setdefault(row.tobytes(), call) for row in rows]:
+            barrier.wait()
         free_calls.release()
         return run_scaling_expert(layer, expert, rows)
 
     with cluster.connect(expert_fn=run_expert, expert_concurrency=concurrency) as client:
-        # One token for one expert of each rank makes exactly 8 calls.
-        x, topk_idx, topk_weights = make_batch(client.settings, 8)
-        topk_idx[:] = -1
-        topk_idx[:, 0] = [list_hosted_experts(client, rank)[0] for rank in client.ranks]
-        batches = {0: (x, topk_idx, topk_weights)}
-        for _ in range(20):
+        experts = [list_hosted_experts(client, rank)[0] for rank in client.ranks]
+        for seed in range(20):
+            # One token for one expert of each rank makes exactly 8 calls with a new row.
+            x, topk_idx, topk_weights = make_batch(client.settings, 8, seed)
+            topk_idx[:] = -1
+            topk_idx[:, 0] = experts
+            batches = {0: (x, topk_idx, topk_weights)}
             assert_results_equal(client.exchange(batches), batches, 0, run_scaling_expert)
 
 
