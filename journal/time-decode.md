@@ -59,6 +59,18 @@ No thread waits for a disk before the pass's end.
 | The slowest 1% | A pass's first layer, which wakes all threads and moves them to their CPUs. In `decode_16` a shard may also hold its requests for 10 ms, since its last step was long ago |
 | Other slow layers | The hypervisor: in the runs of `decode_16`, the vCPUs together waited 7% of the wall time for a host CPU, and each layer needs all of them |
 
+## After the first changes
+
+Commit f8986801 has no system calls between a node's polling threads, and [no wait for a batch in the node](expert-batching.md#the-node-no-longer-waits). Pass p50 in ms, on two hosts of the same kind:
+
+| | `decode_8` | `decode_16` | 32 tokens | `small_decode` on 4x4x4 |
+|---|---|---|---|---|
+| 4bc7132 | 63, 64 | 178, 188 | 765 | 169 |
+| e1af72a4 | 44, 44 | 134, 150 | 378 | 175 |
+| f8986801, on the second host | 42, 45 | 132, 144, 164, 165 | 357, 378 | 170, 199 |
+
+So neither change shows in these cases. A layer of `small_decode` has 46 ms of work in 2,200 socket writes, 2,000 reads and 1,300 rounds, or 1.4 ms on each CPU, and takes 2.4 ms.
+
 ## What did not help
 
 Layer p50 in us on the same kind of host. Each variant ran in turn with the unchanged program; lists are single runs. The switches are in `experiments/decode_spans.patch`
