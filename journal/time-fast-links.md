@@ -61,7 +61,36 @@ CPU microseconds a token, from `perf`. The ring's run had much stolen time.
 | **Data threads copy a row, and wake the client, outside the lock of the node's output** | Off-CPU stacks showed them asleep on a lock for 14% of the time. Its holder was copying, in a system call, or preempted | Busy: 46,000 waits for that lock in 4 client steps, and then fewer than 2,500. The step took 409-480 ms instead of 436-509 |
 | **Built-in experts write their terms where those wait** | It saves the copy of 57 kB a token | Busy: 114-123 us a token instead of 119-133 |
 | **A node with over 4 MiB of open results starts a small round at most each 1.3 ms** | On 3x3x3, sockets and wake-ups took 40% of the CPU time | Busy, 3x3x3: 207-245 us a token instead of 215-248, at an equal step time. 2x2x2 with one thread: 299-331 ms instead of 325-350, and 0.3 GB more. No change with 96 tokens |
-| **A two-call step's terms are pooled, and the client's large buffers use huge pages** | `malloc` mapped and unmapped them in each step | Busy, PyTorch, 2,048 tokens, with all other changes: 2.75-2.86 CPU seconds a step in the nodes instead of 2.84-3.17, and 1.76-1.89 in the ranks instead of 1.98-2.12 |
+| **A two-call step's terms are pooled** | `malloc` mapped and unmapped them in each step | Busy, PyTorch, 2,048 tokens, with all other changes and with huge pages in the client: 2.75-2.86 CPU seconds a step in the nodes instead of 2.84-3.17, and 1.76-1.89 in the ranks instead of 1.98-2.12 |
+
+## Result
+
+The final state has not run on the quiet host. These are the medians of three alternating runs on the busy host, at a high priority and a load average of 95 to 190. The other programs take more from a build with many threads.
+
+| ms | 4bc7132 | Before the changes | After | After, over 4bc7132 |
+|---|---|---|---|---|
+| Fast | 696, 522, 650 | 396, 246, 406 | 290, 271, 299 | 1.9-2.4 times as fast |
+| Client | 1,107, 1,041, 939 | 514, 549, 614 | 407, 428, 417 | 2.3-2.7 |
+| Its first step | 1,999, 1,194, 1,375 | 863, 871, 936 | 1,567, 1,370, 729 | Five more pairs gave 609-831 before and 413-631 after |
+| 3x3x3, client | 318, 310, 298 | | 305, 324, 285 | 1.0; 339-392 us of CPU time a token instead of 436-439 |
+| Ring | 977, 630, 556 | | 174, 157, 171 | 1.45-1.55 times its busiest link |
+| Its first and slowest step | 1,246, 748, 954 | | 301, 249, 194 | 1.7-2.6 times that link |
+| `reference`, one run; its nodes' GB | | 1,098; 3.16 | 986; 3.09 | |
+
+The highest link rate with a p99 within 1.2 times the switch or the busiest link, from `scripts/measure 'rate/*'` with 4 or 6 steps on the busy host. The first step mostly decides it.
+
+| Processes | Rate | p99 there | At the next rate |
+|---|---|---|---|
+| 8 | 1 Gbit/s | 1.10-1.16 times the busiest link; 1.19-1.27 times the switch | 1.58 times that link at 1.5 Gbit/s, and 1.35 at 2, whose p50 is 1.19 times the switch |
+| 27 | 400 Mbit/s | 1.11 times the switch | 1.11 and 1.36 in two runs at 600; 1.79 at 800 |
+| 512 | 70 Mbit/s | 1.14 times the switch | 1.35 at 80 |
+
+## What stands in the way
+
+- **CPU time that no function dominates.** On the quiet host, the expert, the sums and the sockets took 133 of a fast token's 230 us, and each is near its own roofline. No other function has over 8%.
+- **Wake-ups, with a worker.** They and the small rounds that they start add about 80 us a token, and more on 3x3x3. A reply passes the client's thread, the node's and a plane's. A ring of replies for each plane would remove one of those.
+- **The first step's page faults:** 45 to 90 us a token on the busy host, whose hypervisor maps memory at its first use, and at most 50 on the quiet one. They set the p99 of a short run.
+- **Idle CPUs.** The start, the last tokens and the commit take about an eighth of a step, and no scheduling option below filled the rest.
 
 ## Hard cases
 
@@ -94,6 +123,15 @@ Quiet host, median step in ms, in the two rounds with the least stolen time. `ex
 | No copies and no commit, `--no-durable` | 314, 239 | |
 
 On the busy host, 16 or 32 concurrent calls of the experts instead of 8 took 539-557 ms instead of 487-498. Windows of 0.5 and 0.75 MiB were slower than 1 MiB.
+
+Also on the busy host:
+
+| Option | Result |
+|---|---|
+| The delay of small rounds, on the data threads too | The ring took 134-143 ms instead of 134-171, and the client case 401-436 instead of 409-480, with an earlier rule. Both are within the noise |
+| A window of 4 MiB for built-in experts | The ring took 128-143 ms instead of 134-171, and on the quiet host 191-248 instead of 212-261, for 0.3 GB more. Not adopted, since only the built-in experts would gain |
+| Rings of 64 MiB instead of 16 | The ring with a worker and windows of 4 MiB took 176-194 ms instead of 215-239, for 0.9 GB more. The client case and PyTorch did not change |
+| Huge pages for the client's large buffers | First steps of 460-626 ms, against 413-631 without |
 
 Wrong guesses:
 

@@ -7,7 +7,6 @@
 #include <new>
 
 #include "base/backlog_copy.h"
-#include "base/huge_pages.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -50,7 +49,6 @@ MemoryPool::Mapping MemoryPool::TakeMapping(std::size_t byte_count) {
   void* address =
       mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
-  AdviseHugePages({static_cast<std::uint8_t*>(address), byte_count});
   return {address, Unmapper{byte_count}};
 }
 
