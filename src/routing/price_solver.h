@@ -17,6 +17,7 @@ struct LayerLevels {
   DemandEstimate::Shares demand;
   std::shared_ptr<const LinkGraph> graph;
   std::shared_ptr<const Placement> placement;
+  double load_ratio = 0;       // A decaying maximum of its steps' estimated load ratios.
   Duration round_trip_time{};  // Of the last answered wave.
   double bound_ratio = 0;      // A moving average of its steps' lower bounds on the ratio.
 };

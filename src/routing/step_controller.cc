@@ -45,6 +45,13 @@ constexpr double kNewDemandFactor = 2;
 // With fewer round trips, a step's stored prices get worse. Round trips grow with the queues of the
 // slower resource, so this limits the pace only on saturated CPUs and on long links.
 constexpr double kMinRoundTripCount = 2;
+// A layer whose load ratio was recently above the first gets at least the second many. Its ratio
+// falls by the third in each step.
+constexpr double kMaxSafeLoadRatio = 1.15;
+constexpr double kMinUnsafeRoundTripCount = 6;
+constexpr double kLoadRatioDecay = 0.01;
+// The solver runs in each paced step of which it takes at most this share.
+constexpr double kNegligibleSolverShare = 0.05;
 // For its feedback, a step takes at most this multiple of its busiest link's time.
 constexpr double kMaxFeedbackFactor = 2;
 
@@ -204,7 +211,9 @@ double StepController::ComputeRoundTripCount() const {
   const double bound_ratio =
       std::min(kMaxSkewedBoundRatio, std::max({port_ratio, mean_load_ratio_, bound_ratio_}));
   const double excess = (has_new_demand_ ? kNewDemandFactor : 1) * mean_load_ratio_;
-  return std::max(kMinRoundTripCount, excess / (kPromisedRatio / bound_ratio - 1));
+  return std::max(
+      levels_.load_ratio > kMaxSafeLoadRatio ? kMinUnsafeRoundTripCount : kMinRoundTripCount,
+      excess / (kPromisedRatio / bound_ratio - 1));
 }
 
 // On saturated CPUs the round trips grow once the sources send, which the layer's last step shows.
@@ -218,7 +227,7 @@ double StepController::GetFeedbackSeconds(bool is_solving) const {
   // If the feedback will be too short, hardly any token may precede the solver's prices.
   if (count > kMinRoundTripCount && seconds > max_seconds) return kMaxHoldSeconds;
   return std::min(max_seconds, seconds) +
-         std::min(kMaxHoldSeconds, count * EstimateSolverSeconds(solver_token_limit_));
+         std::min(kMaxHoldSeconds, count * EstimateSolverSeconds(GetSolvedTokenCount(context_)));
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
@@ -238,10 +247,14 @@ void StepController::ScheduleSolver(Time now) {
     priced_graph_ = levels_.phase.empty() ? context_.graph : levels_.graph;
     FollowGraph();
   }
-  // The layer's prices suffice for known demand, unless a paced step has little margin.
+  // The layer's prices suffice for known demand. But feedback alone lets them drift, so a paced
+  // step refreshes them if it has little margin, or if that costs little.
+  const bool is_cheap = EstimateSolverSeconds(GetSolvedTokenCount(context_)) <
+                        kNegligibleSolverShare * context_.ConvertToLinkSeconds(
+                                                     demand_.GetPeakBytes(request_.is_two_call));
   if (solver_token_limit_ == 0 && !IsHolding() && levels_.graph == context_.graph &&
       levels_.placement == context_.placement && demand_.IsSimilarTo(levels_.demand) &&
-      (request_.is_optional || ComputeRoundTripCount() <= kMinRoundTripCount)) {
+      (request_.is_optional || (!is_cheap && ComputeRoundTripCount() <= kMinRoundTripCount))) {
     return;
   }
   if (!IsSolving()) solver_time_ = now;
@@ -317,7 +330,7 @@ Time StepController::GetNextWaveTime() const {
   return next_wave_time_;
 }
 
-double StepController::EstimateSolverSeconds(int token_count) const {
+double StepController::EstimateSolverSeconds(double token_count) const {
   return token_count *
          (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
 }
@@ -441,10 +454,14 @@ void StepController::StoreLevels(Wave& wave) {
   wave.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) * sample_count_ /
                                               sampled_batch_token_count_);
   wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
+  const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
+  const double load_ratio =
+      reported_count_ > 0 ? peak_bytes * token_count_ / reported_count_ / switch_bytes_ : 0;
+  levels_.load_ratio =
+      std::max(load_ratio, std::min(levels_.load_ratio, kPromisedRatio) - kLoadRatioDecay);
   // The next step probably needs the solver too, if the demand has changed or has little margin.
   const bool needs_solver =
-      solver_token_limit_ > 0 &&
-      (!levels_.phase.empty() || ComputeRoundTripCount() > kMinRoundTripCount);
+      (has_new_demand_ && !levels_.phase.empty()) || ComputeRoundTripCount() > kMinRoundTripCount;
   if (!request_.is_optional)
     wave.start_seconds = static_cast<float>(GetFeedbackSeconds(needs_solver));
   levels_ = {objectives_->phase.GetLevels(),
@@ -453,6 +470,7 @@ void StepController::StoreLevels(Wave& wave) {
              demand_.GetShares(),
              context_.graph,
              context_.placement,
+             levels_.load_ratio,
              round_trip_time_,
              bound_ratio_};
   wave.layer_surcharges =

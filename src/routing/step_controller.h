@@ -62,7 +62,7 @@ class StepController {
   [[nodiscard]] double ComputeRoundTripCount() const;
   // Returns the least time over which the tokens are spread for that feedback.
   [[nodiscard]] double GetFeedbackSeconds(bool is_solving) const;
-  [[nodiscard]] double EstimateSolverSeconds(int token_count) const;
+  [[nodiscard]] double EstimateSolverSeconds(double token_count) const;
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
   [[nodiscard]] Time GetNextWaveTime() const;
