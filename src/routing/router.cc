@@ -227,16 +227,18 @@ class TreeRouter final : public Router {
       // only if the layer has prices.
       const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
       const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
-      double seconds = std::max<double>(context_.ConvertToLinkSeconds(bytes), layer.start_seconds);
+      const double seconds = context_.ConvertToLinkSeconds(bytes);
+      double start_seconds = layer.start_seconds;
       if (is_paced && IsAdaptive() && !surcharges && context_.is_latest_step_skewed) {
         const double full_pace_seconds =
             kMinUnslowedSeconds * std::max(1.0, 2 * mean_bytes / peak_bytes);
-        seconds = std::max(
-            seconds, std::min(kMaxHoldSeconds, full_pace_seconds * full_pace_seconds / seconds));
+        start_seconds = full_pace_seconds * full_pace_seconds / seconds;
       }
+      const bool awaits_wave = is_held || start_seconds >= kMaxHoldSeconds;
       batch->SetSchedule(
-          now, {.timeout_seconds = static_cast<float>(is_held ? kMaxHoldSeconds : 0),
-                .remaining_seconds = static_cast<float>(seconds),
+          now, {.timeout_seconds = static_cast<float>(awaits_wave ? kMaxHoldSeconds : 0),
+                .remaining_seconds =
+                    static_cast<float>(std::max(seconds, awaits_wave ? 0 : start_seconds)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
     if (step.request.is_optional && IsAdaptive() && allows_waves &&

@@ -224,7 +224,7 @@ double StepController::GetFeedbackSeconds(bool is_solving) const {
       count * ConvertToSeconds(std::max(round_trip_time_, levels_.round_trip_time));
   const double max_seconds = kMaxFeedbackFactor * expected_seconds_;
   if (!is_solving) return std::min(max_seconds, seconds);
-  // If the feedback will be too short, hardly any token may precede the solver's prices.
+  // If the feedback will be too short, no token may precede the solver's prices.
   if (count > kMinRoundTripCount && seconds > max_seconds) return kMaxHoldSeconds;
   return std::min(max_seconds, seconds) +
          std::min(kMaxHoldSeconds, count * EstimateSolverSeconds(GetSolvedTokenCount(context_)));
@@ -252,7 +252,7 @@ void StepController::ScheduleSolver(Time now) {
   const bool is_cheap = EstimateSolverSeconds(GetSolvedTokenCount(context_)) <
                         kNegligibleSolverShare * context_.ConvertToLinkSeconds(
                                                      demand_.GetPeakBytes(request_.is_two_call));
-  if (solver_token_limit_ == 0 && !IsHolding() && levels_.graph == context_.graph &&
+  if (solver_token_limit_ == 0 && levels_.graph == context_.graph &&
       levels_.placement == context_.placement && demand_.IsSimilarTo(levels_.demand) &&
       (request_.is_optional || (!is_cheap && ComputeRoundTripCount() <= kMinRoundTripCount))) {
     return;
@@ -392,6 +392,13 @@ LinkObjective::Progress StepController::GetProgress() const {
 
 float StepController::ReleaseTokens(Time now, Wave& wave) {
   UpdateEstimates();
+  // No wave follows until the solver ends, so none is in flight ahead of its prices.
+  is_held_ = IsSolving() && !is_sending_finished_ && GetFeedbackSeconds(true) >= kMaxHoldSeconds;
+  if (is_held_) {
+    const auto seconds = static_cast<float>(expected_seconds_);
+    wave.schedule = {0, kMaxHoldSeconds, seconds, seconds};
+    return 0;
+  }
   const double paced_seconds = GetPacedSeconds();
   // If this wave is late, the sources have continued on the prices of the last one.
   if (!waves_.empty() && waves_.rbegin()->second.released_count > 0) {

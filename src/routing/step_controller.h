@@ -47,8 +47,8 @@ class StepController {
   [[nodiscard]] bool IsAwaitingSources() const;
   // True if the router can keep the load promise in this step.
   [[nodiscard]] bool IsSkewed() const;
-  // True while the sources of a short first step wait for the solver's prices.
-  [[nodiscard]] bool IsHolding() const { return is_held_ && expected_seconds_ < 0 && IsSolving(); }
+  // True while the sources wait for the solver's prices.
+  [[nodiscard]] bool IsHolding() const { return is_held_ && IsSolving(); }
   // Adapts the objectives to the latest view.
   void FollowGraph();
   void UpdateSwitchBytes();
@@ -60,7 +60,8 @@ class StepController {
   [[nodiscard]] std::optional<double> EstimateTargetBytes(bool is_overlapped) const;
   // Returns the number of round trips of a wave that the step's feedback needs.
   [[nodiscard]] double ComputeRoundTripCount() const;
-  // Returns the least time over which the tokens are spread for that feedback.
+  // Returns the least time over which the tokens are spread for that feedback. From kMaxHoldSeconds
+  // on, they are held instead.
   [[nodiscard]] double GetFeedbackSeconds(bool is_solving) const;
   [[nodiscard]] double EstimateSolverSeconds(double token_count) const;
   [[nodiscard]] double GetMinWaveSeconds() const;
@@ -95,7 +96,7 @@ class StepController {
   Duration round_trip_time_{};
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
-  bool is_held_ = false;  // The sources of a short step wait for the first wave with a schedule.
+  bool is_held_ = false;         // The sources wait for the next wave with a schedule.
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
   double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
