@@ -154,6 +154,18 @@ guard for the router's first wave. "Client" adds `--expert-mode client --expert-
 - A shift slows nothing: its steps took 0.77 and 0.91 s, against 1.04 and 0.99 s without a rebalancer. But step 38, in which nothing moved, took 1.87 s against 0.87 s, and a step of the client run 2.29 s.
   Their cause was not found.
 
+## Few extra slots, shifts and loading times
+
+`bench --workload shifting --shift-period 8 --steps 22 --expert-mode client` on 512 processes and 32 idle cores, one run each. The rebalancer had 288 slots and 1 s for each load. The run without it had the router's earlier holds.
+
+| | Mean step, s | The two steps after each shift, s | From the fifth step after one, s | Busiest link then, s |
+|---|---|---|---|---|
+| No rebalancer | 1.20 | 1.15-1.31 | 1.06-1.21 | 0.77-0.82 |
+| 12.5% extra slots | 1.23 | 1.35-1.53 | 1.03-1.14 | 0.59-0.66 |
+
+So it neither lowers the mean nor keeps the p99 here. The CPUs limit these steps, so the shorter link time gains little. A shift takes three steps to follow, and its busiest link then needs 1.09 s against 0.90-0.99 s.
+The guess is that the searched positions put cold experts next to each other, which the default placement avoids; that was not checked.
+
 ## Searches that see a mixture
 
 The searches just after a shift use statistics that still hold the old hot expert, and later ones need a gain of 6%. So the old expert could keep replicas that the new one

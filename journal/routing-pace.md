@@ -1,114 +1,104 @@
-# One pace rule in place of the holds, and a thread for the solver (not adopted)
-
-The code is `experiments/routing_pace.patch`, for commit 19e9960a. It [fails a fault test](#why-it-was-not-adopted), so the router still holds and stretches steps.
-"Before" is that router, and "after" the patch or an earlier version of it.
+# One pace rule in place of the holds
 
 This entry continues [routing-replicas.md](routing-replicas.md). *T* is the time of the busiest link. Figures are from the planner (`experiments/routing_study.cc`) unless marked.
-*Finish* is the time at which its fluid queues are empty, which a temporary counter gave. A *miss* is a step above 1.2 in which the optimizer reaches 1.2.
-"Hard" is 14 of the seeds 7200-7223 of `random`, with 4 steps each; all constants were chosen on those and on the seeds of the tests.
+*Finish* is the time at which its fluid queues are empty, which a temporary counter gave. [The router's README](../src/routing/README.md#pace) states the rule.
 
 ## Problem
 
-To keep the load promise, the root held steps for its solver and stretched them, by ten thresholds and five flags. Such a step took up to 2.5 *T*, and the solver
-used up to 6 ms of each round of the root's event loop. The plan was to solve prices only between steps, and to let sources correct them with their own loads.
+To keep the load promise, the root held steps for its solver and stretched them, by ten thresholds and five flags. The slowest step of both headline cases was the first.
+A trace of the root's waves on real processes showed where its time went:
 
-## Prices from between steps are not enough
-
-Short steps already work that way, so the hard seeds at 2 Gbit/s show what it gives. Compressed rows; mean load ratio, and misses.
-
-| Variant | First steps | Later steps |
-|---|---|---|
-| Before: the first step waits for the solver | 1.06; 0 of 14 | 1.07; 6 of 42 |
-| No step waits | 1.37; 10 | 1.08; 5 |
-| Also round robin among a busy host's links, 30% a turn | 1.27; 5 | 1.10; 11 |
-| The same at 80% | 1.27; 5 | 1.34; 27 |
-| For comparison, 50 Mbit/s with feedback at 6 ms a hop, and no hold or stretch | 1.01; 0 | 1.00; 2, up to 1.30 |
-
-- **The wrong guess was that equal shares are unbiased,** since all priced links have equal loads at the optimum. But transit traffic, backups and sums of several terms differ among a host's
-  links, and the prices had corrected for that. So this round robin applies only until the root's first prices arrive.
-- Most later misses have uneven batches, whose sizes are new in each step. No earlier step can price them.
-
-So the patch keeps the feedback within a long step, and one wait: that of a layer's first short step.
+| Case | Finding |
+|---|---|
+| `reference`, steps 0 and 1 | The first prices left after 291 and 205 ms. The 12% of the tokens that preceded them keep the hot links busy for 90 ms. |
+| The same without the hold | 1.03 s against 1.27 s, with a load ratio of 0.94 against 0.92. The hold bought nothing. |
+| A ring of 8 at 10 Gbit/s, step 0 | Held for 54 ms, although the solver then found a bound of 1.28. |
+| Its later steps | The solver routed 12,288 tokens for 16 links in each, which took 43 ms of each of the root's data threads. `static_tree` took 0.15 s against 0.22 s. |
 
 ## Changes, and the gain of each
 
 | Change | Measured on | Before | After |
 |---|---|---|---|
-| A step lasts *n* round trips, within 2 *T*: a factor times the mean link's ratio, over the margin between the bound and 1.2 | Hard, no compression, 6 ms a hop: finish; misses of 56 | 0.804 s; 4 | 0.655 s; 4 |
-| | The same at 1.5 ms | 0.614 s; 1 | 0.582 s; 2 |
-| | Compressed, 25 ms | 1.079 s; 2 | 0.860 s; 4 |
-| A first step is sent up to 3 times as slowly while its solver runs | 12 first steps, a solver 3 times as slow, starts spread over 60 ms | 0.816 s; 2 | 0.929 s; 0 |
-| The solver runs only for new demand | Hard, 6 ms a hop: the worst later step (an early version) | 1.57 | 1.38 |
-| Prices are averaged while the demand keeps changing, with a weight of 1/3 | 5 seeds with uneven batches at 2 Gbit/s: later steps | 1.30; 17 of 25 | 1.24; 9 |
-| Round robin among the source's own links, 10% a turn | `simulate`, 16 tokens, a link slows down: mean of the worst step of 16 seeds | 1.48 | 1.41 |
-| Small batches follow prices on unlimited links | `plan --tokens 8`, no compression: first step; median of the later ones | | 1.49; 1.31 |
+| The rule replaces the holds and stretches of paced steps. The solver runs only if needed, and routes at most 64 tokens a link. | 18 tuning seeds of `random`, 1.5 ms a hop: finish of first steps; of later ones | 0.410 s; 0.369 s | 0.368 s; 0.349 s |
+| | The same at 7 ms | 0.668 s; 0.587 s | 0.554 s; 0.501 s |
+| A port's ratio is that of the busier phase (0.88 with compression), not that of results (0.70) | The same, mean load ratio of first steps | 1.134 | 1.087 |
+| At least 2 round trips, not 1 | The same without compression, later steps | 1.275 | 1.248 |
+| A slower pace adds no waves, underloaded links are corrected half as much as overloaded ones, and `phase_rms` is 1.6 | First step of seed 102, mean of four latencies | 1.197 | 1.183 |
+| A first step starts more slowly if its mean link is nearly the busiest, and the solver's prices leave at once | Seed 22003, with uneven batches and *T* equal to a round trip: misses of 18 (2 with the holds) | 8 | 4 |
+| A step whose feedback will be too short waits for the solver | The 12 hardest of 36 seeds at 25 ms a hop: later misses of 24 (7 with the holds) | 14 | 9 |
+| Each token of a short priced batch has its own distance table | `plan --tokens 8`, six unused seeds: misses of 48; without compression | 6; 46 | 0; 38 |
+| | `simulate`, 16 tokens, one slow direction: worst step, mean of 12 seeds | 1.46 | 1.38 |
+| A step near the limit gives its layer 6 round trips, and a cheap solver always runs | Unused seeds | | No change in the planner |
+| While sources wait for the solver, no waves fill the window ahead of its prices | 25 ms a hop: steps above 1.2 of 108; mean load ratio of first steps | 37; 1.186 | 34; 1.122 |
 
-The rows at 6, 1.5 and 25 ms used a factor of 0.85 in the rule, and 1.5 for new demand. The final ones are 1 and 2.
+The last row but one restores a reaction that the holds had. An independent check on an overloaded host had counted 10 steps of 100 above 1.2 without it, against 5 with the holds. That check was not repeated.
 
-**The hard seeds flatter the gain.** On the unused seeds 9400-9415, without compression and at 6 ms a hop, the finish went only from 0.967 to 0.952 s. The misses went from 0 to 1 of 64, with 1.31.
-That run had `phase_rms` 1.5. The series with faults and other delays were not finished on unused seeds.
+The tokens of a block share their noise, so those for one hot host all take the same link. With 40% of the tokens for that host, the variance of its links' loads doubles. That, and
+[the detours' shares](bugs/NW220-detours-share-a-short-queue-unevenly.md), made the tests of slow links pass or fail by chance.
+
+## The load promise, on unused seeds
+
+Seeds 24000-24035 of `random`, 3 steps each. The table counts all steps above 1.2, achievable or not. Cells are with the holds, and with the rule.
+
+| Hop; rows | Above 1.2, of 108 | Finish of first steps, s | Of later ones, s |
+|---|---|---|---|
+| 1.5 ms, compressed (before the last change) | 17; 18 | 0.728; 0.695 | 0.676; 0.675 |
+| 7 ms, compressed | 20; 19 | 0.919; 0.829 | 0.824; 0.772 |
+| 7 ms, uncompressed | 28; 28 | 1.094; 1.137 | 1.064; 1.111 |
+| 6 ms, compressed, a random fault (before the last two) | 17; 17 | 0.873; 0.803 | 0.806; 0.759 |
+| 25 ms, compressed | 31; 34 | 1.471; 1.321 | 1.273; 1.257 |
+
+Uncompressed rows leave a margin of 15% at best, so those steps got 4% slower. The row at 25 ms, where a round trip takes up to 0.7 s, led to the last change, so its seeds are not unused.
 
 ## Real processes
 
-`bench` on a 32-core virtual machine, one run each, before the round robin among the source's links. Runs marked * lost 35-50% of their CPU time to the hypervisor. Times are in seconds.
+`bench` on 32 idle cores, alternating three times, before the last two changes. The first run with the holds lost 119 CPU seconds to the hypervisor, and the first with the rule 6. Times are in seconds.
 
-| Case | Before: steps | Load ratios | After: steps | Load ratios |
-|---|---|---|---|---|
-| `random --seed 7201 --compression off` | 1.36, 1.30, 1.27, 1.26 | 1.08-1.12 | 1.28, 1.00, 1.05, 1.03 | 1.08-1.13 |
-| Seed 7207 * | 1.18, 1.33, 1.29, 1.34 | 1.11-1.12 | 1.04, 0.92, 0.93, 0.75 | 1.10-1.13 |
-| The same, and no wave wakes its receiver * | | | 1.24, 0.88, 0.93, 1.17 | 1.10-1.15 |
-| Seed 7211 * | 1.45, 1.33, 1.30, 1.20 | 1.05-1.16 | 1.27, 1.20, 1.17, 1.08 | 1.04-1.11 |
-| `balanced --link-rate 10Mbit`, over *T* | 1.11, 1.15 | | 1.12, 1.12 | |
-| `reference`; after, with waves at most every 60 ms | 1.30, 1.08, 0.99, 1.03, 0.90 | 0.90-0.95 | 1.32, 1.27, 1.05, 0.95, 0.97 | 0.90-0.94 |
+| Case | With the holds | With the rule |
+|---|---|---|
+| `reference`, step 0 | 1.56, 1.23, 1.18 | 1.51, 1.15, 1.17 |
+| Step 1 | 1.48, 1.08, 1.05 | 1.31, 0.95, 0.90 |
+| Steps 3 and 4 | 1.10-1.21, 0.89-0.90, 0.88-0.89 | 0.93, 0.89-0.90, 0.89-0.90 |
+| `--compression off`, steps 0 to 2, in the first run | 1.77, 1.42, 1.38 | 1.37, 1.21, 1.18 |
+| The ring, step 0 of six runs | 0.56, 0.33, 0.30, 0.30, 0.32, 0.34 | 0.29, 0.31, 0.28, 0.25, 0.28, 0.26 |
+| Its steps 4 and 5 | 0.19-0.24 | 0.17-0.20 |
+| `balanced`, steps 1 to 3 | 0.65-1.12 | 0.67-0.77 |
+| The same at 10 Mbit/s, over *T* | 1.09, 1.13 | 1.12, 1.12 |
+| `--rebalance-slots 512`, steps 7 to 9 | 0.81-0.87, 0.74-0.76 | 0.78-0.84, 0.72-0.74 |
+| Six hard seeds of `random`, mean of 18 steps; steps above 1.2 | 0.67; 2 | 0.58; 2, and one at 1.20 |
 
-No gain was resolved on `reference`, `balanced` or the rebalanced placement, which the CPUs limit and which were no longer held. If every wave wakes its receivers, a round trip on idle CPUs falls from
-200 to 120 ms, and no step gets shorter. On saturated CPUs the solver's thread needs 260-500 ms. On a host with a load average near 60, a cluster's first step of seed 7211 had 1.36, before the rule for first steps.
+One first step of the ring had *T* = 0.153 s where 0.11 s is normal. The planner did not repeat that.
 
-## A token's cost
+**What stands in the way.** On a host with faster cores the first step of `reference` went from 1.28 to 0.99 s, with later ones at 0.92-0.95 s. On this one it is still 0.27 s slower than the later ones.
+Its *T* is only 0.03-0.09 s longer. The rest is not routing: machines start after 0.08-0.14 s, when their job is registered, and the first step also takes 0.15-0.25 s longer at 1 Gbit/s, where *T* is 0.04 s.
 
-Shares of `perf` samples in the planner, on a busy host with AVX-512:
+A layer's first short step still waits about 50 ms for the solver. Without that wait, its load ratio was 1.37 against 1.06.
 
-| `reference` on | Distance tables | Trees | Packing and decoding of waves |
-|---|---|---|---|
-| 64 machines | 13% | 34% | 5% |
-| 512 | 25% | 29% | 14% |
-| 4,096, with 32 tokens | 28% | 11% | 22% |
-
-On 512 real processes the tables had 1.9% of all samples of `balanced`, and the trees 1.2%. So a planner without tables could gain about 2% there, and none was built. These were only estimated:
-
-- **A table for each expert and set of prices.** A source routes about 20 tokens on one set, which use over half as many experts as slots. The noise that selects a hot host's link must be in the table too.
-- **A\* on hop counts** needs about 60 expansions a slot, as many cycles as a column of the vectorized table has on 4,096 machines. It needs a metric for graphs with faults, and gives the paths no lookahead.
-- **A table for a ball around the source** helps only with many replicas on thousands of machines: 2.7 times at 16 replicas on 4,096.
-
-## Other things that did not help
+## Things that did not help
 
 | Idea | Result |
 |---|---|
-| A solver that keeps the first 90% of the samples | The missing sources are the farthest ones. Short first steps had 1.19 against 1.08. |
-| At most 256 batches of the solver, which shortens the wait on 64 machines to a third | Short first steps had 1.37 against 1.30. Only graphs with under 192 links route fewer tokens. |
-| No prices until the solver has routed 20% or 50% of its tokens | The same misses, and up to 4% more time |
-| Sending slowly while any solver runs, or from the start of the next step | The same misses, and 2% more time |
+| A pace that falls towards the end of a slowed step, against the noise of its last tokens | Load ratio 1.183 against 1.186, and 3% less time. But first steps at 7 ms a hop got worse, and without the limit on waves seed 102 had 1.22. |
+| A lower gain for expensive links, whose elasticity is 15 and not 10 | 1.181 against 1.186 in later steps, but 1.104 against 1.081 in first steps at 7 ms a hop |
+| Correcting large backlogs more than in proportion | 1.193-1.201 against 1.195 |
+| Twice the solver's tokens; 8 candidate trees | 0.008 lower each, for 17% more time and for more CPU time |
+| A strong round robin among a hot host's links until the first prices | 1.134 against 1.136, once first steps start slowly |
+| A limit on a link's first frame after idle, so that a slowdown shows earlier | Not built. That frame explains the 3 worst of 24 seeds, with up to 2.5, but not those of the tests. It would add a write to each burst, for at most 4 ms in one step. |
 
-## Why it was not adopted
-
-Each of six sets of constants failed at least one test of the load limits:
-
-| Variant | Failing tests |
-|---|---|
-| No round robin among the source's links | Four of slowdowns in short steps, with 1.74 for a limit of 1.7 and 1.53 for 1.5 |
-| With it | Seeds 102 and 104 of `test_random_scenario_is_within_the_limit`, with 1.203 |
-| Also `phase_rms` 1.5; and a first step up to 8 times as slow | Three of slowdowns, with 1.72; and seed 102, with 1.205 |
-| `phase_rms` 1.5, and turns of 25% in small batches | `test_slow_link_of_a_hot_machine_stays_drained_in_short_steps[,one_way]`, with 1.82 |
-| The patch: `phase_rms` 1.3, and turns only in unpaced batches | The same; the run stopped there |
-
-Further tuning would only have fitted those seeds, since the present router passes them partly by chance:
-
-- A change of 1-4% in its noise or turn cost gives seed 102 a ratio of 1.190-1.211, which is above the limit in 3 of 5 runs.
-- With `at=commit`, it exceeds the slowdown tests' limit of 1.7 on 2 of the seeds 1-16, with up to 1.98. The probable cause is that a link's rate is known only after its first frame,
-  which in such a step holds the source's whole burst. A smaller first frame was not tried.
+The wrong guess was that noise in the last tokens keeps the router above the optimizer. In seed 102, the busiest links were those of the spanning tree: the waves of a stretched step added 7-15% to their dispatch phase.
 
 ## The first step after a placement change
 
-With the patch, in `simulate --rebalance-slots 512 --tokens 96`, it has a load ratio of 2.4, against 1.45 later, and takes 0.24 s against 0.18 s. The likely cause: the layer has dropped its prices, and the solver needs
-0.1 s of a step of 0.18 s. Such a placement is not skewed, so nothing waits. One real run had busiest links of 0.77 and 0.98 s in two consecutive steps, against 0.5 s, probably for that reason.
-The root could solve for the next placement while the experts load; that was not built.
+It has a load ratio of 2.2 in `simulate --rebalance-slots 512 --tokens 96`, against 1.46 later. The guess was that its layer has no prices. But on 6x6x6 its busiest links were two into the root, in the dispatch phase.
+The rebalancer collects 0.5 MB of sampled tokens for its full search in just that step. Spreading those over 1.7 s would delay each search at 50 Mbit/s, and they take 0.4 ms at 10 Gbit/s, so that was left.
+
+## An earlier attempt
+
+Commit ca960652 has `experiments/routing_pace.patch`, with this rule, a thread for the solver and round robins. As one change, it failed the tests that the holds passed by chance. These results remain:
+
+- Prices from between steps are not enough. Without any wait or feedback, 10 of 14 hard first steps missed, and later steps with uneven batches missed too.
+- Equal shares of a hot host's links are biased, since transit traffic and backups differ among them. A round robin of 80% a turn gave later steps 1.34 against 1.08.
+- On saturated CPUs the solver's own thread needed 260-500 ms, about as long as it takes in the event loop.
+- A solver that keeps the first 90% of the samples gave short first steps 1.19 against 1.08. With at most 256 batches they had 1.37 against 1.30.
+- Distance tables had 1.9% of the CPU samples of `balanced` on 512 processes, and trees 1.2%, so no planner without tables was built.
+  In the planner, tables have 13%, 25% and 28% of the samples on 64, 512 and 4,096 machines.

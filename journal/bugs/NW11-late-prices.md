@@ -17,8 +17,7 @@ give up to 1.35 where feedback gives 1.1.
 
 ## Fix
 
-Steps that need it are held for the solver's prices, or stretched over several round trips; [the router's README](../../src/routing/README.md#prices)
-has the conditions. The root merges the flags of all requests, since sources with unequal batches classify a step differently.
+Steps that needed it were held for the solver's prices, or stretched over several round trips. [One pace rule](../routing-pace.md) has since replaced those conditions, and that entry has the present counts.
 
 The table counts the steps above 1.2 among those in which the optimizer reaches 1.2. It uses 4 steps of each of the seeds 7200-7247 of `--workload random`,
 on which only the mean link's limit of 0.3 for a hold was chosen, at 25 ms a hop. The `bench` rows predate that limit.

@@ -1,6 +1,6 @@
 # NW12: batches of at most 8 tokens miss the load promise (partly open)
 
-Open. With compression, about one step in ten still misses.
+Open. With [a distance table for each token](../routing-pace.md), 0 of 48 steps on unused seeds miss with compression, and 38 without. The counts below predate that.
 
 ## Found by
 
