@@ -164,7 +164,8 @@ guard for the router's first wave. "Client" adds `--expert-mode client --expert-
 | 12.5% extra slots | 1.23 | 1.35-1.53 | 1.03-1.14 | 0.59-0.66 |
 
 So it neither lowers the mean nor keeps the p99 here. The CPUs limit these steps, so the shorter link time gains little. A shift takes three steps to follow, and its busiest link then needs 1.09 s against 0.90-0.99 s.
-The guess is that the searched positions put cold experts next to each other, which the default placement avoids; that was not checked.
+The wrong guess was that the searched positions suit new hot experts badly: with timely prices, the planner gives 0.74 s on both placements. Stale prices are the likelier cause.
+At 7 ms a hop, the step of a shift needs 0.95 s even without a rebalancer, where a layer's first step needs 0.76 s. So sources and the solver should fall back on the prior for hosts that have become hot; that was not built.
 
 ## Searches that see a mixture
 

@@ -31,7 +31,7 @@ A trace of the root's waves on real processes showed where its time went:
 | A step near the limit gives its layer 6 round trips, and a cheap solver always runs | Unused seeds | | No change in the planner |
 | While sources wait for the solver, no waves fill the window ahead of its prices | 25 ms a hop: steps above 1.2 of 108; mean load ratio of first steps | 37; 1.186 | 34; 1.122 |
 
-The last row but one restores a reaction that the holds had. An independent check on an overloaded host had counted 10 steps of 100 above 1.2 without it, against 5 with the holds. That check was not repeated.
+The last row but one restores a reaction that the holds had. An independent check on an overloaded host had counted 10 steps of 100 above 1.2 without it, against 5 with the holds. With two data threads, it had counted 8 of 40 against 2 of 40; the final code had 2 of 60, in later runs at a load average near 200.
 
 The tokens of a block share their noise, so those for one hot host all take the same link. With 40% of the tokens for that host, the variance of its links' loads doubles. That, and
 [the detours' shares](bugs/NW220-detours-share-a-short-queue-unevenly.md), made the tests of slow links pass or fail by chance.
