@@ -378,7 +378,8 @@ std::size_t MergePartialSums(std::span<const PartialSumView> inputs, int hidden_
                              std::uint8_t* output) {
   std::uint8_t* end = output;
   AddRows(inputs, hidden_size, [&](auto readers, TileSum& sum, int element_count) {
-    if (sum.checked_blocks != 0) end = FindExceptions(readers, sum).Encode(sum.integers, end);
+    if (sum.checked_blocks != 0)
+      end = FindExceptions(readers, sum).Encode(sum.integers, element_count, end);
     end = EncodeTile(sum, CountBlocks(element_count), end);
   });
   return end - output;

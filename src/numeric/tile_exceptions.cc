@@ -67,10 +67,13 @@ void TileExceptions::AddSum(const TileIntegers& integers, const BlockValues& top
   }
 }
 
-std::uint8_t* TileExceptions::Encode(TileIntegers& sums, std::uint8_t* output) const {
+std::uint8_t* TileExceptions::Encode(TileIntegers& sums, int element_count,
+                                     std::uint8_t* output) const {
   VisitCells([&](int row, int block, int cell) {
     if (!is_exception_[cell]) return;
     sums[row][block] = 0;
+    // Only a corrupt input has a value in the padding, where no exception may be.
+    if (block * kBlockSize + row >= element_count) return;
     output[0] = kExceptionMarker;
     output[1] = cell;
     output = sums_[cell].Encode(output + 2);

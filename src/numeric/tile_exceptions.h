@@ -23,7 +23,8 @@ class TileExceptions {
   void AddSum(const TileIntegers& integers, const BlockValues& top_exponents, ByteView exceptions);
 
   // Returns the end of the encoding, and sets the exceptions' cells in `sums` to 0.
-  [[nodiscard]] std::uint8_t* Encode(TileIntegers& sums, std::uint8_t* output) const;
+  [[nodiscard]] std::uint8_t* Encode(TileIntegers& sums, int element_count,
+                                     std::uint8_t* output) const;
   // Overwrites the exceptions' BF16 elements.
   void Round(std::uint8_t* full_tile) const;
 
