@@ -9,15 +9,37 @@ Figures are from real processes unless they name the simulator or the planner. T
 
 ## Result
 
-32 cores, before the last four changes of the start below. One run each.
+32 cores, before the barrier, the shorter states and the early release of chunks below. One run each.
 
 | | 8x8x8 | 16x16x16 |
 |---|---|---|
 | `up`, s | 0.8 | 26 to 29 |
 | Median step with 4 tokens; the first over it | 0.12 s; 1.2 | 2.2 s; 1.2 |
+| A step with a kill over the median, with 4 tokens; with 1 | | 1.7; 2.3 |
 | MB a node, with 4 tokens; with 1 | 4.66; 4.33 | 5.34; 4.34 |
-| CPU time of a record hop with 4 tokens; with 1, us | 46; 69 | 51; 110 |
+| CPU time of a record hop with 4 tokens; with 1, us | 46; 69 | 51; 110, with a kill |
 | Control bytes a machine and step, with 4 tokens | 366 | 5,775 |
+
+### Where the time goes
+
+The start of 16x16x16 in that version, from timestamps in each node. Up to serving, a node computed for 0.16 s and waited 13.3 s for a CPU.
+The limit is the serial forks, 4.6 s, plus the CPU time over 32 cores: 350 s in a restart, which has no late nodes, or about 15 s in all.
+
+| Seconds after the command | First | 50% | 90% | Last |
+|---|---|---|---|---|
+| Files and sockets exist | 4.6 | 5.8 | 18.4 | 24.9 |
+| All six links are up | 5.4 | 9.7 | 23.6 | 25.4 |
+| Serving | 25.6 | 26.4 | 27.1 | 27.3 |
+
+A step of 12x12x12 with 4 tokens (`bench --timeline`), on 32 busy cores. The nodes use about 12 CPU seconds, so the limit is 0.38 s.
+
+| ms for 50% / 90% / the last machine | Started | All sums received | Copies synced | Acknowledged |
+|---|---|---|---|---|
+| First step | 234 / 411 / 645 | 607 / 673 / 711 | 648 / 688 / 713 | 723 |
+| Median step | 19 / 55 / 118 | 267 / 290 / 311 | 415 / 434 / 446 | 448 |
+
+Up to the 90% of the median step, a machine computed for 1% of the time, and waited for a CPU for 37%, for its links for 21%, its disk 15%, sums 10%, copies 7% and the commit 9%.
+The last 10% carried the same load, and waited 20 ms longer for their copies. In the first step they started 190 ms later.
 
 ## The collapse
 
@@ -46,7 +68,7 @@ CPU seconds of all nodes until `up` returns, on 8 cores of a busy host. Repeated
 
 The wait for links shows no gain at these sizes, where a node's links come up within one round anyway. With it, 12x12x12 sent 5.3 states for each pair of machines, which is one version of each.
 
-**The barrier helps only on 16x16x16.** Without it, half of the nodes had finished their constructors after 5.8 s, but 90% only after 18.4 s and the last after 24.9 s; `up` took 26 to 29 s.
+**The barrier is for 16x16x16.** Without it, half of the nodes had finished their constructors after 5.8 s, but 90% only after 18.4 s and the last after 24.9 s; `up` took 26 to 29 s.
 A restart, which creates no directories, took 14.4 s. Each late node caused seven more floods, which kept all CPUs busy and so delayed the next one. I did not find the call in which they waited.
 
 | Change | Measurement | Before | After |
@@ -87,7 +109,7 @@ Fault campaigns (`simulate --torus SHAPE --campaign A-B`) found no violation in 
 
 ## What stands in the way
 
-- **Control bytes.** An idle link sends heartbeats, about 750 bytes a second for a machine on 12x12x12, and 128 nodes on a core make a step 18 times as long as on 8x8x8.
+- **Control bytes.** An idle link sends heartbeats, about 750 bytes a second for a machine on 12x12x12, and 128 nodes on a core make a step 18 times as long as on 8x8x8. That explains about 2,200 of the 5,775 bytes; I have not found the rest. 12x12x12 has 801.
 - **A kill** costs each machine about 3 ms on 12x12x12: it searches the component, and rebuilds the view, the graph and three trees. All are linear, and only incremental versions would be cheaper.
 - **Monitoring.** For 2 minutes after a status query, the root collects the counts of all experts after each step: 3.6 kB a machine on 12x12x12 with 864 experts.
 - **A client for each rank** is not measured at this size. The root's checks of an attachment still look up the client of every rank in a list.
