@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import ssl
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -76,3 +77,26 @@ def test_joiner_starts_only_when_each_peer_lists_its_new_id(start_cluster, run_h
         process = run_hulmesh("etcd", "--state-dir", directory, "--member=2", env=environment)
     assert process.stdout == "started\n"
     assert lagging_responses == [stale_ids] * STALE_RESPONSE_COUNT + [(10, 11, NEW_ID)]
+
+
+def test_up_repeats_a_join_whose_list_of_members_has_changed(start_cluster, run_hulmesh, tmp_path):
+    directory = start_cluster("--torus=1x1x1", "--experts=8")
+    run_hulmesh("down", "--state-dir", directory)
+    shutil.rmtree(directory / "etcd/2/data")
+    marker = tmp_path / "has_failed"
+    program = tmp_path / "bin" / "etcd"
+    program.parent.mkdir()
+    program.write_text(f"""#!/bin/sh
+case "$*" in *etcd/2/data*)
+  if mkdir {marker} 2>/dev/null; then
+    echo "discovery failed: error validating peerURLs: member count is unequal"
+    exit 1
+  fi
+esac
+exec {shutil.which("etcd")} "$@"
+""")
+    program.chmod(0o700)
+    environment = {**os.environ, "PATH": f"{program.parent}:{os.environ['PATH']}"}
+    run_hulmesh("up", "--state-dir", directory, env=environment)
+    assert marker.exists()
+    assert (directory / "etcd/2/data/member/wal").exists()

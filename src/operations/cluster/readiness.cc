@@ -88,13 +88,22 @@ std::string DescribeEtcdExit(const StateDirectory& state_directory, int member) 
   return line.empty() ? fmt::format("it wrote no cause to {}", log_path.native()) : line;
 }
 
+// etcd exits, and stores nothing, if the list of members changes between a join and its start.
+bool HasJoinedWithOutdatedList(const StateDirectory& state_directory, int member) {
+  return !HasEtcdData(state_directory, member) &&
+         !FindLastLine(GetEtcdLogPath(state_directory, member), "error validating peerURLs",
+                       kEtcdStartPrefix)
+              .empty();
+}
+
 // A host that starts before etcd has a quorum learns only later which members have moved. One that
 // has left ends when etcd removes it, and one that has come has no directory yet.
 void RequireLiveEtcdMembers(const StateDirectory& state_directory, const ClusterConfig& config,
                             const std::filesystem::path& executable, Time deadline) {
   for (const int member : LoadDeployment(state_directory).GetLocalEtcdMembers()) {
     if (FindProcess(state_directory.GetEtcdPidPath(member))) continue;
-    if (!std::filesystem::exists(state_directory.GetEtcdDirectory(member))) {
+    if (!std::filesystem::exists(state_directory.GetEtcdDirectory(member)) ||
+        (ReadClock() < deadline && HasJoinedWithOutdatedList(state_directory, member))) {
       CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
       SpawnEtcdMember(state_directory, member, executable);
       continue;
