@@ -69,7 +69,7 @@ CPU seconds of all nodes until `up` returns, on 8 cores of a busy host. Repeated
 The wait for links shows no gain at these sizes, where a node's links come up within one round anyway. With it, 12x12x12 sent 5.3 states for each pair of machines, which is one version of each.
 
 **The barrier is for 16x16x16.** Without it, half of the nodes had finished their constructors after 5.8 s, but 90% only after 18.4 s and the last after 24.9 s; `up` took 26 to 29 s.
-A restart, which creates no directories, took 14.4 s. Each late node caused seven more floods, which kept all CPUs busy and so delayed the next one. I did not find the call in which they waited.
+A restart, which creates no directories, took 14.4 s. Each late node caused seven more floods, which kept all CPUs busy and so delayed the next one. I did not find the call in which they waited. The barrier has not been measured at that size.
 
 | Change | Measurement | Before | After |
 |---|---|---|---|
