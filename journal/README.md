@@ -14,6 +14,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [A commit tree that avoids silent machines](commit-tree.md)
 - [Cheaper epochs, and none for a link's rate](membership-deltas.md)
 - [One damper, and a root that moves without an eviction](flap-damping.md)
+- [One policy for a link's health](link-detectors.md)
 - [Jobs that store nothing](non-durable-jobs.md)
 - [Isolating jobs](job-isolation.md)
 - [Replacing a failed etcd leader](etcd-failover.md)
@@ -28,7 +29,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Routing
 
 - [Holds and stretches only where they can keep the load promise](routing-replicas.md)
-- [One pace rule in place of the holds, and a thread for the solver (not adopted)](routing-pace.md)
+- [One pace rule in place of the holds](routing-pace.md)
 - [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
@@ -53,6 +54,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Copies of rows between a node and its client](row-copies.md)
 - [Sums in one pass](sum-tiles.md)
 - [Decode latency](decode-latency.md)
+- [Where the time of a decode layer goes](time-decode.md)
+- [Where the time of a step on fast links goes](time-fast-links.md)
 - [MXFP8, MXFP4 and NVFP4 rows](block-scaled-rows.md)
 - [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
@@ -64,6 +67,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [What limits a compressed step](data-plane-limits.md)
 - [Shared memory between a client and its node](shared-memory.md)
 - [Waiting for a batch of expert rows](expert-batching.md)
+- [Bringing separate jobs to the same layer](layer-alignment.md)
 - [Exact sums: encoding and kernels](exact-sums.md)
 - [The data path of a hop](link-data-path.md)
 - [Links without a copy on the sending side](zero-copy-links.md)
@@ -105,12 +109,18 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [TCP under packet loss between hosts](packet-loss.md)
 - [Starting and stopping a cluster](launcher.md)
 - [Spares, moves and rotations while serving](planned-changes.md)
+- [Adding hosts while serving](growth.md)
+- [Changing settings while serving](live-settings.md)
+- [IPv6, cables in one subnet, and the readiness probe](ipv6-and-readiness.md)
+- [Starting at long round trips](start-at-long-round-trips.md)
+- [4,096 machines](scale-4096.md)
 - [Creating a cluster of several hosts](explicit-creation.md)
 - [Fencing a replaced host](host-fence.md)
 - [A corrupt etcd member, defragmentation, and the supported versions](etcd-corruption.md)
 - [Recovery from one etcd member](etcd-recovery.md)
 - [The status under many pollers](status-under-polling.md)
 - [Monitoring: one source, the root](monitoring.md)
+- [Naming what limits a step](step-limits.md)
 - [Input files](input-files.md)
 - [Reading dumps and placements of other frameworks](foreign-files.md)
 
