@@ -127,6 +127,25 @@ layers 2 to 5 of `decode_8` then took 3.2 and 3.3 ms together, against 2.1 and 3
 With eight hosts on loopback addresses and 2.5 ms a hop, a layer of `decode_8` has 903 TCP segments in 244 packet buffers with commit 4bc7132. It now has 920 in 253 on the node's thread, and 957 in 302 on four
 data threads, whose connections are used too rarely to carry each other's acknowledgements. Hosts with four cores use the node's thread, so more packets do not explain why eight such hosts ran a pass about 10% slower than with that commit.
 
+## On a faster processor
+
+Commit 5096840f against 4bc7132, in turn on 32 Zen 5 vCPUs beside a few other programs (load average 8 to 25). Pass p50 in ms, and in parentheses the layers' p10 in us:
+
+| | `decode_8` | `decode_16` | 32 tokens | `small_decode` on 4x4x4 |
+|---|---|---|---|---|
+| 4bc7132 | 41, 38, 37, 36 (350-379) | 120, 130, 123, 123 (1,304-1,424) | 546, 488 | 190, 134 |
+| 5096840f | 46, 56, 40, 33 (272-345) | 100, 136, 158, 207 (1,027-1,173) | 280, 261 | 170, 149 |
+
+The undisturbed layers are a fifth faster, but **the passes of `decode_8` and `decode_16` are not, and vary more**. One thread is fast enough here, and 48 or 64 polling threads need every CPU,
+so any other program delays them. Only the batch of 32 tokens keeps its gain.
+
+`tools/compare_gloo.py` on 8 of these cores, pipelined, relative to `gloo_ranks`:
+
+| Hidden size | 1 token | 32 | 512 |
+|---|---|---|---|
+| 2048 | 4.2 | 1.7 | 1.1 |
+| 7168 | 4.1 | 1.6 | 2.6 |
+
 ## What stands in the way
 
 - **`decode_16` has as much work as its target allows:** 32 ms of CPU time a layer, or 0.99 ms on each CPU, against a target of 1.09 ms. The hottest machine has 1.5 times the mean.
