@@ -52,3 +52,35 @@ The rear layer is the one from which the others are nearest on the cycle, so all
 
 Eight engines with one replica went from 318 to 248 ms at one token, and from 560 to 346 ms at eight. The longest pass is the first, in which the engines meet: up to 872 ms there, against 602.
 
+## Real engines on an idle host
+
+Three engines with two replicas, their HTTP servers and the cluster on four cores of an AMD EPYC without BF16 instructions; `tools/measure_serving.py --prompt-tokens 4 --requests 1`. Tokens a second in three alternating runs:
+
+| Requests an engine | Plain | Without the layer order | With it |
+|---|---|---|---|
+| 1 | 30.1, 32.0, 30.9 | 11.8, 10.7, 9.8 | 9.9, 13.8, 10.7 |
+| 8 | 57.0, 59.0, 56.8 | 21.9, 21.5, 20.9 | 26.0, 22.6, 23.1 |
+| 32 | 64.7, 64.0, 62.8 | Over the limit of 45 s, three times | 40.7, 37.8, 37.7 |
+
+The gain is 11% at eight requests, not the 50% of the sleeping engines, and p99 between tokens did not fall (1,187-1,311 ms before, 1,242-1,291 after).
+On this CPU, plain vLLM gains little from larger batches, so rows and not weights seem to bound the kernel, and a shared call saves little. The oracle ran on a CPU with BF16 instructions, where the final code has not been timed with vLLM.
+
+**What stands in the way.** The plug-in reaches 35-60% of plain vLLM. With one request, a layer takes 10 ms against 3.7, of which about 1.2 are Hulmesh's CPU time. An engine runs either its attention or others' experts, so each layer
+probably waits for the slowest of three such queues. Rows of one token share too few experts to be worth a wait, so the policy does not align those engines; the oracle's barrier at each layer doubled their speed.
+The next step is to repeat the first table on an idle host, and then to let an engine serve waiting rows before its own attention.
+
+## `parallelize`
+
+`tools/compare_generate.py --layers 4 --sequences 1 --rounds 2` on eight cores of the same host, **without the layer order**, in two runs. The other runs, and those with 32 sequences, exceeded the time limit.
+
+| | Milliseconds a pass | Overhead, as a share of that of Transformers | Of that of the fastest gloo variant |
+|---|---|---|---|
+| Plain | 17.8, 21.6 | | |
+| Transformers' expert parallelism on gloo | 85.2, 81.5 | | |
+| The fastest all-to-all on gloo | 39.8, 38.3 | | |
+| `parallelize` | 39.7, 41.8 | 0.33, 0.34 | 1.00, 1.21 |
+| `lockstep=True` | 38.4, 40.6 | 0.31, 0.32 | 0.94, 1.14 |
+| `durable=False` | 28.2, 29.8 | 0.15, 0.14 | 0.47, 0.49 |
+
+The commit at the end of each pass, and the copies, were half of the overhead. On the busy host, a layer of `durable=False` took 0.5 ms of CPU time in the caller, and 2.5 ms in 4.6 calls of the experts, of which 2.1 ms were in their function.
+No other form of the matrix product was faster for 1 to 8 rows: `mv`, or swapped operands.

@@ -43,6 +43,6 @@ Data of version 0.4.0 opens whole, and that version refuses format 4 by name.
 ## Results
 
 Real processes, in `tests/operations/test_step_limits.py` and `tests/storage/test_copy_placement.py`: a link of 500 kbit/s, eight nodes on one CPU, a worker that sleeps inside and outside the job, a stalled disk, paused etcd,
-and a rank that is late for `exchange`, `dispatch` or `combine` are each named. With workers behind links of 10 Mbit/s, the link is named at 94-99%. A call reads the scheduler's counters twice, at under 1 us for each thread.
+and a rank that is late for `exchange`, `dispatch` or `combine` are each named. With workers behind links of 10 Mbit/s, the link is named at 94-99%. A call reads the scheduler's counters twice, at about 1 us for each thread.
 
 **Not done:** an `unlimited` link has no busy time, so a saturated real network without `--link-rate` shows as `latency`. A job's first step, which waits for etcd, shows as a late rank. `bench --no-durable` has no limits in its report.
