@@ -2,6 +2,29 @@
 
 `scripts/measure short` on 32 idle AMD EPYC vCPUs without AVX-512, alternately with commit 4bc7132, three times each. Every token was verified. Cells are the three runs in order.
 
+## With the pace rule and copies past the cache (commit 1c7d070a)
+
+The first pair lost 193 and 38 CPU seconds to the hypervisor, and the other runs at most 3.
+
+| Case | 0.4.0 | 1c7d070a |
+|---|---|---|
+| `fast`, p50 in s | 0.810, 0.843, 0.778 | 0.492, 0.386, 0.394 |
+| `fast_client` | 1.093, 0.883, 0.946 | 0.561, 0.500, 0.518 |
+| 3x3x3, 512 tokens, client-hosted experts | 0.484, 0.347, 0.357 | 0.335, 0.293, 0.289 |
+| `ring_10gbit`, p50 in s | 0.636, 0.543, 0.531 | 0.191, 0.180, 0.209 |
+| The same, p99 over the busiest link | 6.79, 6.84, 6.45 | 2.36, 2.48, 2.63 |
+| `decode_8`, pass p50 in ms | 72.3, 58.4, 59.1 | 42.0, 41.5, 45.2 |
+| `decode_16` | 273.3, 178.6, 179.6 | 141.3, 140.0, 143.9 |
+| 2x2x2, 32 tokens | 879, 689, 705 | 335, 340, 341 |
+| `reference`, p50 in s | 1.696, 1.013, 0.956 | 0.956, 0.926, 0.963 |
+| The same, p99 | 1.812, 1.200, 1.154 | 1.333, 1.141, 1.305 |
+| `rebalanced`, p50 | 1.142, 1.026, 1.092 | 0.795, 0.763, 0.757 |
+| `pause`, longest step in ms | 700, 734, 736 | 26, 26, 27 |
+| `cut_link` | 744, 736, 736 | 22, 23, 24 |
+
+Against the next table, which is from another host, `fast_client` and the ring have gained. `fast`, `decode_16` and `rebalanced` are 2-7% slower, while 0.4.0 was no slower; that was not traced.
+The p99 of `reference` shows no gain from the pace rule here.
+
 ## With backups on the data threads, and polling planes (commit 0aaa7261)
 
 The host had no AVX-512, and no run lost over 8 CPU seconds to the hypervisor.

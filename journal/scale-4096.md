@@ -20,6 +20,17 @@ Figures are from real processes unless they name the simulator or the planner. T
 | CPU time of a record hop with 4 tokens; with 1, us | 46; 69 | 51; 110, with a kill |
 | Control bytes a machine and step, with 4 tokens | 366 | 5,775 |
 
+With all changes (1c7d070a), three runs of 6 steps on 32 idle cores. Unlike the cases above, they had 256 experts with one host each, and a kill in step 4. Version 0.4.0 was not run beside them.
+
+| 16x16x16, 4 tokens | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `up`, s | 9.6 | 8.7 | 8.2 |
+| MB a node | 5.06 | 5.05 | 4.97 |
+| Median step, s | 4.02 | 3.26 | 3.45 |
+| The first step over it; the step with the kill | 1.9; 1.4 | 1.2; 1.7 | 1.1; 1.5 |
+
+The three changes were not measured apart at this size. The start is faster than the limit below, which was estimated from the earlier CPU time.
+
 ### Where the time goes
 
 The start of 16x16x16 in that version, from timestamps in each node. Up to serving, a node computed for 0.16 s and waited 13.3 s for a CPU.
