@@ -22,7 +22,7 @@ The first pair lost 193 and 38 CPU seconds to the hypervisor, and the other runs
 | `pause`, longest step in ms | 700, 734, 736 | 26, 26, 27 |
 | `cut_link` | 744, 736, 736 | 22, 23, 24 |
 
-Against the next table, which is from another host, `fast_client` and the ring have gained. `fast`, `decode_16` and `rebalanced` are 2-7% slower, while 0.4.0 was no slower; that was not traced.
+Against the tables below, which are from other hosts, `fast_client` and the ring have gained. `fast`, `decode_16` and `rebalanced` are 2-7% slower, while 0.4.0 was no slower; that was not traced.
 The p99 of `reference` shows no gain from the pace rule here.
 
 ## With backups on the data threads, and polling planes (commit 0aaa7261)
