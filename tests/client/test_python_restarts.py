@@ -433,15 +433,25 @@ def test_rejection_after_an_interrupt_fails_only_one_step(clients, interrupt_con
     assert_step_commits(client, peer)
 
 
+def make_step_with_unanswered_query(client, peer, gets_outputs):
+    # If the caller is preempted, the node answers even within timeout=0, which resolves the step.
+    for _ in range(10):
+        step = client.submit({})
+        peer.exchange({})
+        client.synchronize()
+        if gets_outputs:
+            step.get_outputs()
+        try:
+            client.get_outcome(step.ticket, timeout=0)
+        except hulmesh.OutcomeUnknown:
+            return step
+    pytest.fail("no query with timeout=0 has timed out")
+
+
 @pytest.mark.parametrize("resolving_wait", [None, "result", "get_outputs"])
 def test_early_outputs_do_not_resolve_a_later_timeout_of_a_query(clients, resolving_wait):
     client, peer = clients
-    step = client.submit({})
-    peer.exchange({})
-    client.synchronize()
-    step.get_outputs()
-    with pytest.raises(hulmesh.OutcomeUnknown):
-        client.get_outcome(step.ticket, timeout=0)
+    step = make_step_with_unanswered_query(client, peer, gets_outputs=True)
     if resolving_wait:
         getattr(step, resolving_wait)()
     else:
@@ -452,11 +462,7 @@ def test_early_outputs_do_not_resolve_a_later_timeout_of_a_query(clients, resolv
 @pytest.mark.parametrize("is_resolved", [False, True])
 def test_call_after_the_timeout_of_a_query_for_a_finished_step_fails(clients, is_resolved):
     client, peer = clients
-    step = client.submit({})
-    peer.exchange({})
-    client.synchronize()
-    with pytest.raises(hulmesh.OutcomeUnknown):
-        client.get_outcome(step.ticket, timeout=0)
+    step = make_step_with_unanswered_query(client, peer, gets_outputs=False)
     if is_resolved:
         step.result()
     else:
