@@ -46,3 +46,8 @@ Real processes, in `tests/operations/test_step_limits.py` and `tests/storage/tes
 and a rank that is late for `exchange`, `dispatch` or `combine` are each named. With workers behind links of 10 Mbit/s, the link is named at 94-99%. A call reads the scheduler's counters twice, at about 1 us for each thread.
 
 **Not done:** an `unlimited` link has no busy time, so a saturated real network without `--link-rate` shows as `latency`. A job's first step, which waits for etcd, shows as a late rank. `bench --no-durable` has no limits in its report.
+
+## A late combine that went unnamed
+
+A caller's time between its dispatch and its combine was first added to the workers' counter, which counts only the time since its previous event. If the terms arrived before the `Combine` message,
+that was next to nothing, and 21 of 300 late combines of 0.4 s on a busy host were named `latency` or `cpu`. Covering only calls that finish before the message left 17. Each call now keeps that interval itself.

@@ -111,7 +111,7 @@ void CallTracker::HandleMessage(const Caller& caller, const Combine& combine) {
   OpenCall* call = FindCall(caller, combine.index);
   if (call == nullptr) return;
   call->is_combined = true;
-  exchange_.RecordWorkerTime(now_ - std::min(std::exchange(call->barrier_time, kNever), now_));
+  call->combine_time = std::min(call->combine_time, now_);
   call->pause_check_time = std::min(call->pause_check_time, call->deadline);
   SetTimeout(*call, combine.timeout_milliseconds);
 }
@@ -440,6 +440,11 @@ StepTiming CallTracker::MakeTiming(const OpenCall& call, ReportKind kind) const 
   if (kind == ReportKind::kFinished) {
     timing.AddResource(exchange_.ReadCounters().FindBusiest(
         machine_, call.start_counters, now_ - start_time, confirmation_time - tokens_time));
+    // The terms can finish the call before its Combine message arrives.
+    const Time combine_time = std::min(call.combine_time, now_);
+    timing.AddResource(
+        {ConvertToMicroseconds(combine_time - std::min(call.barrier_time, combine_time)), machine_,
+         ResourceKind::kWorker});
   }
   return timing;
 }

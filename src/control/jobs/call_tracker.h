@@ -86,6 +86,7 @@ class CallTracker {
     bool needs_model = true;
     std::uint32_t token_count = 0;
     Time barrier_time = kNever;
+    Time combine_time = kNever;
     ResourceCounters start_counters;
   };
   struct JobCalls {
