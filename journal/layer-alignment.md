@@ -35,7 +35,7 @@ A barrier in shared memory, as an oracle, showed what was possible:
 | An engine delays its own submission | It sees other engines' layers but not their identities, so it cannot tell whom it still awaits. |
 | **A batch has one layer, the rear job first; a job that is ahead waits for at most the cost that a shared call saves** | Chosen. It reuses the measured cost of [a call](expert-batching.md), and one job alone is not affected. |
 
-The rear layer is the one from which the others are nearest on the cycle, so all hosts agree without a message. A request is passed over at most twice, and high-priority jobs take no part.
+The rear layer is the one from which the others are nearest on the cycle, so all hosts agree without a message. A request is passed over at most twice, and neither high-priority jobs nor those whose rows need several turns take part ([NW300](bugs/NW300-turn-limit-disables-the-layer-order.md)).
 
 ## Each part's gain
 

@@ -55,7 +55,11 @@ def test_unknown_priority_is_rejected():
         hulmesh.connect("absent", priority="urgent")
 
 
-def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other():
+# Slow first calls limit a turn to one job. Of 6,000 tokens, most stay in the queue.
+@pytest.mark.parametrize(("first_call_seconds", "token_count"), [(0.03, 1), (0, 6000)])
+def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other(
+    first_call_seconds, token_count
+):
     is_blocked, has_first_output, is_stopped = (threading.Event() for _ in range(3))
     may_continue = threading.Event()
 
@@ -63,6 +67,7 @@ def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other():
         if layer == 0:
             is_blocked.set()
             may_continue.wait()
+        time.sleep(0 if is_blocked.is_set() else first_call_seconds)
         assert layer != 2 or has_first_output.wait(20)
         time.sleep(0.005 if has_first_output.is_set() else 0)
         return rows
@@ -74,15 +79,14 @@ def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other():
     with (
         start_small_cluster("1x1x1", expert_mode="client", layers=8, copies=1) as cluster,
         cluster.connect(batched_expert_fn=run_experts) as worker,
-        cluster.connect(durable=False) as behind,
         cluster.connect(durable=False) as ahead,
+        cluster.connect(durable=False) as behind,
         ThreadPoolExecutor() as pool,
     ):
         batches = make_batches(worker, 1)
         for client in (worker, behind, ahead):
             client.exchange(batches, 1)
-        # With few rows, this long call would make the worker limit its batches to one job.
-        worker.submit(make_batches(worker, 1000), 0)
+        worker.submit(make_batches(worker, token_count), 0)
         is_blocked.wait()
         steps = []
         for client, layer in ((behind, 1), (ahead, 2)):

@@ -1,6 +1,7 @@
 #include "client/library/expert_service.h"
 
 #include <algorithm>
+#include <map>
 
 namespace hulmesh::internal {
 namespace {
@@ -172,35 +173,52 @@ void ExpertService::RunWatchdog(const std::stop_token& stop) {
   }
 }
 
-std::optional<int> ExpertService::SelectLayer(const Rank& rank) {
+std::optional<int> ExpertService::SelectLayer(const Rank& rank, std::span<const JobId> large_jobs) {
   if (!rank.layers.HasSeveralLayers()) return std::nullopt;
-  std::optional<std::pair<int, int>> first;
-  for (const auto& [generation, requests, lease, skip_count] : rank.requests) {
-    if (requests.HasHighPriority()) return std::nullopt;
-    const int layer = requests.GetLayer();
-    const std::pair key(skip_count < kMaxSkipCount ? rank.layers.GetLead(layer) : -skip_count,
-                        layer);
+  std::optional<std::tuple<int, int, int>> first;
+  for (const QueuedRequests& queued : rank.requests) {
+    if (!queued.FollowsLayerOrder(large_jobs)) continue;
+    const int layer = queued.requests.GetLayer();
+    const std::tuple key(queued.skip_count < kMaxSkipCount ? 0 : -queued.skip_count,
+                         rank.layers.GetLead(layer), layer);
     first = std::min(first.value_or(key), key);
   }
-  return first ? std::optional(first->second) : std::nullopt;
+  return first ? std::optional(std::get<2>(*first)) : std::nullopt;
+}
+
+std::vector<JobId> ExpertService::ListLargeJobs(const Rank& rank) const {
+  const std::size_t max_count = std::max(policy_.GetTurnRowCount(), WorkerTurns::kTurnSlotCount);
+  if (rank.queued_slot_count <= max_count) return {};
+  std::map<JobId, std::size_t> slot_counts;
+  for (const QueuedRequests& queued : rank.requests)
+    slot_counts[queued.requests.GetJob()] += queued.requests.GetSlots().size();
+  std::vector<JobId> jobs;
+  for (const auto& [job, slot_count] : slot_counts)
+    if (slot_count > max_count) jobs.push_back(job);
+  return jobs;
 }
 
 std::size_t ExpertService::SelectTurn(Rank& rank) {
   std::deque<QueuedRequests>& queue = rank.requests;
   if (!rank.turns.IsShared()) return queue.size();
+  const std::vector<JobId> large_jobs = ListLargeJobs(rank);
+  const std::optional<int> layer = SelectLayer(rank, large_jobs);
   std::vector<WorkerTurns::RequestSet> sets;
-  sets.reserve(queue.size());
-  for (const auto& [generation, requests, lease, skip_count] : queue)
+  std::vector<std::size_t> queue_indexes;  // Of `sets`.
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const ExpertRequests& requests = queue[index].requests;
+    if (layer && queue[index].FollowsLayerOrder(large_jobs)) {
+      ++queue[index].skip_count;
+      if (requests.GetLayer() != layer) continue;
+    }
     sets.push_back({requests.GetJob(), requests.HasHighPriority(), requests.GetSlots().size()});
+    queue_indexes.push_back(index);
+  }
   std::vector<std::size_t> batch = rank.turns.SelectBatch(sets, policy_.GetTurnRowCount());
   std::ranges::sort(batch);
-  if (const std::optional<int> layer = SelectLayer(rank); layer && batch.size() == queue.size()) {
-    std::erase_if(batch,
-                  [&](std::size_t index) { return queue[index].requests.GetLayer() != layer; });
-    for (QueuedRequests& queued : queue) ++queued.skip_count;
-  }
   for (std::size_t position = 0; position < batch.size(); ++position) {
-    const auto selected = queue.begin() + static_cast<std::ptrdiff_t>(batch[position]);
+    const auto selected =
+        queue.begin() + static_cast<std::ptrdiff_t>(queue_indexes[batch[position]]);
     std::rotate(queue.begin() + static_cast<std::ptrdiff_t>(position), selected, selected + 1);
   }
   return batch.size();
@@ -281,8 +299,13 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
 
 void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
   // A job waits for those behind it, so the one that is furthest behind does not wait.
+  const auto select_layer = [&]() -> std::optional<int> {
+    const std::optional<int> layer = SelectLayer(rank, /*large_jobs=*/{});
+    const auto has_priority = [](const auto& queued) { return queued.requests.HasHighPriority(); };
+    return layer && std::ranges::none_of(rank.requests, has_priority) ? layer : std::nullopt;
+  };
   const auto get_wait = [&] {
-    if (const std::optional<int> layer = SelectLayer(rank)) {
+    if (const std::optional<int> layer = select_layer()) {
       const double count =
           rank.layers.ComputeRearRatio(*layer) * static_cast<double>(rank.queued_slot_count);
       return policy_.GetWait(rank.queued_slot_count, static_cast<std::size_t>(count));
@@ -299,9 +322,9 @@ void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
     const std::size_t slot_count = rank.queued_slot_count;
     const Duration quiet_period =
-        SelectLayer(rank) ? wait
-                          : policy_.GetQuietPeriod(slot_count, rank.remaining_slots.count,
-                                                   rank.remaining_slots.awaits_source);
+        select_layer() ? wait
+                       : policy_.GetQuietPeriod(slot_count, rank.remaining_slots.count,
+                                                rank.remaining_slots.awaits_source);
     const auto has_requests = [&] {
       return rank.queued_slot_count != slot_count || has_other_work();
     };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -44,10 +45,14 @@ class ExpertService {
   // Its destruction breaks the promise, which makes the future of a barrier ready.
   using Lease = std::shared_ptr<std::promise<void>>;
   struct QueuedRequests {
+    [[nodiscard]] bool FollowsLayerOrder(std::span<const JobId> large_jobs) const {
+      return !requests.HasHighPriority() && std::ranges::count(large_jobs, requests.GetJob()) == 0;
+    }
+
     std::uint64_t connection_generation = 0;  // A reply is valid only on that connection.
     ExpertRequests requests;
     Lease lease;
-    int skip_count = 0;  // Of batches that a layer behind this one has taken.
+    int skip_count = 0;  // Of batches that have passed it over.
   };
 
   struct Rank {
@@ -75,7 +80,11 @@ class ExpertService {
   [[nodiscard]] std::size_t SelectTurn(Rank& rank);
   // Returns the queued layer that is next, or nothing if the layers are no reason to divide the
   // rank's requests.
-  [[nodiscard]] static std::optional<int> SelectLayer(const Rank& rank);
+  [[nodiscard]] static std::optional<int> SelectLayer(const Rank& rank,
+                                                      std::span<const JobId> large_jobs);
+  // Returns the jobs whose queued rows need several turns. They take no part in the layer order,
+  // since a job that is ahead of them would wait for all their rows.
+  [[nodiscard]] std::vector<JobId> ListLargeJobs(const Rank& rank) const;
   [[nodiscard]] bool CanStartCall() const {
     return !waiting_ranks_.empty() && free_call_count_ > 0;
   }

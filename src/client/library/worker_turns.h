@@ -12,6 +12,8 @@ namespace hulmesh::internal {
 // journal/job-isolation.md.
 class WorkerTurns {
  public:
+  static constexpr std::size_t kTurnSlotCount = 64;  // A job keeps its turn for this many.
+
   // Requests of one job, which run in the same batch.
   struct RequestSet {
     JobId job = 0;
@@ -31,7 +33,7 @@ class WorkerTurns {
   // A job that pauses between its steps is expected for this many batches.
   static constexpr int kRememberedBatchCount = 64;
 
-  JobTurns turns_{/*turn_amount=*/64, /*burst_amount=*/1024};  // In slots.
+  JobTurns turns_{kTurnSlotCount, /*burst_amount=*/1024};  // In slots.
   JobId latest_job_ = 0;
   int shared_batch_count_ = 0;
 };
