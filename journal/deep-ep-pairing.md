@@ -57,7 +57,7 @@ ranks are lost, and the combine reports the outcome. The case was found by readi
 
 ## Running DeepEP's tests and the frameworks' files
 
-The [manual](../docs/deep-ep.md#what-has-been-run) lists the results. The harness is not in the repository, since it runs their code: it replaces the device name, NCCL and the timing helpers.
+The [manual](../docs/deep-ep.md#compatibility) lists the results. The harness is not in the repository, since it runs their code: it replaces the device name, NCCL and the timing helpers.
 
 | Found | Change |
 |---|---|
