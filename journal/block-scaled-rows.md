@@ -23,3 +23,5 @@ The specification itself was not opened, and no GPU kernel has read these rows.
 | NVFP4's global scale | Not carried. It belongs to a tensor, and an expert's batch mixes the tokens of many | Four more bytes a row, in a layout that no kernel reads |
 | Swizzled scales | Not accepted: they interleave 128 rows, and each token travels alone | |
 | Compression | MXFP8 like FP8; none for 4 bits | |
+
+No alternative was built, and no step time was measured for these types. Their gain is in bytes: a row of 7,168 values has 3,808 in MXFP4 and 4,032 in NVFP4, against 7,392 in FP8. Results stay BF16.

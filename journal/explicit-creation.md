@@ -15,6 +15,8 @@ restarted at 0, and the old outcomes were missing ([OP1](bugs/OP1-empty-member-v
 | All three members must be new | Safe | Second cluster | Needs three etcd hosts |
 | `--create`, and all three must be new (chosen) | Safe | Safe without the flag | Needs both |
 
+The table is from reasoning about the protocol; no option has a figure, since none affects a running cluster.
+
 The first guess was that no rule can tell the two cases apart, so that only a flag helps. That holds only if two members must suffice. The survivor is the evidence, and a creation that needs its answer cannot
 miss it. Little is lost, since a first `up` already waited for all machines. The flag covers the rest, mainly a host file that marks one host, which then has all three members.
 
@@ -29,3 +31,8 @@ miss it. Little is lost, since a first `up` already waited for all machines. The
 - A host with a new disk cannot be prepared while all members are down, except with `--create`.
 - If all three members have lost their data, `--create` creates a cluster although other hosts have directories of the old one. Those refuse to join, and keep their results. Asking every host would make a creation on 1,000 hosts depend on each of them,
   and without a member's data there is nothing to recover.
+
+## The default link rate
+
+The default of 50 Mbit/s emulates a wire that one host lacks. On several hosts it throttled real links, unless the operator noticed it. A new cluster of several hosts therefore has unlimited links.
+The cost is that no link counts as degraded or busy until a rate is given, which [can be done while serving](live-settings.md). An existing cluster keeps its rate. No alternative was built or measured.

@@ -48,6 +48,19 @@ At the workers, with two prefills for each of the two kinds of expert function:
 The second row was a wrong guess: once all of a prefill's rows have arrived, only one job's requests follow, and the limit lapsed. The 0.98 s was in a worker's first prefill, at a load of over 200
 ([NW231](bugs/NW231-preempted-batch-lifts-the-turn-limit.md)). The prefill now shares its time with about 200 decode steps.
 
+### The priority by itself
+
+Real processes, two machines at 10 Mbit/s and hidden size 1024, with all tokens for the other machine. One non-durable job keeps two steps of 1,024 tokens in flight, and another times 8 steps of 256.
+The link limits these steps, so the host's load of over 200 did not matter. Medians in ms, of three alternating runs:
+
+| The timed job | Step |
+|---|---|
+| Alone (one run) | 152 |
+| Beside the large job | 282, 282, 283 |
+| The same with `priority="high"` | 155, 152, 158 |
+
+The priority's gain at a worker was not measured.
+
 ## What stands in the way
 
 Real processes on a quiet host with 32 cores, `tail/decode/large_job/2`, and the simulator with nearly the same jobs. The times are those of the dependent job's step.

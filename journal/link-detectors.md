@@ -19,6 +19,7 @@ A stall had two ways into the damper, of which the simulator reached one.
 The last row makes the wrong state impossible, and costs no round trip, since link states wait for that digest anyway. The sender closes a connection that has stopped, so heartbeats no longer say whether the event loop runs.
 
 Real processes in network namespaces pass the same three tests as before: a cable and a host that drop large packets, and a congested uplink.
+The merges were made for fewer rules, and no detection time was measured for any of them apart.
 
 ## Rejected
 

@@ -54,6 +54,11 @@ vLLM's CPU attention, matrix products and experts share one static scratch buffe
 - **The first engine starts the launcher's cluster.** The number of MoE layers and a kernel's padded hidden size are not in a model's configuration under any common name.
 - **The launcher first used SIGKILL**, which left vLLM's shared memory and sockets behind. It now sends SIGTERM first.
 
+## Expert servers
+
+A machine without attention runs vLLM's own worker, which loads the model and then frees all but its experts. So its kernels and its `model_id` are an engine's by construction.
+A loader of its own would start without the other weights, but would have to repeat vLLM's rules for each model and quantization. That comparison was made afterwards, from the code; no speed of expert servers was measured apart.
+
 ## A CPU build
 
 | Option | Verdict |
