@@ -16,6 +16,10 @@ double ComputeMeanTokenCount(const ClusterStatus& status) {
     token_count += step.token_count;
     step_count += step.is_committed ? 1 : 0;
   }
+  if (step_count == 0) {
+    token_count = static_cast<double>(status.non_durable_steps.token_count);
+    step_count = static_cast<double>(status.non_durable_steps.step_count);
+  }
   return token_count / std::max(1.0, step_count);
 }
 

@@ -213,6 +213,18 @@ def test_placements_retire_and_the_rebalancer_follows_the_tokens():
             exchange_and_check(client)
 
 
+def test_place_predicts_for_the_tokens_of_non_durable_steps(run_hulmesh):
+    with start_small_cluster() as cluster, cluster.connect([0], durable=False) as client:
+        batches = make_batches(client, 64)
+
+        def has_predicted_for_one_batch():
+            client.exchange(batches)
+            process = run_hulmesh("place", "--state-dir", cluster.state_dir, "--max-moves=1")
+            return " for 64 uncompressed tokens" in process.stdout
+
+        wait_until(has_predicted_for_one_batch)
+
+
 def test_bench_checks_tokens_and_claims_no_acknowledgement(run_hulmesh, tmp_path):
     flags = ["--torus=2x2x2", "--experts=8", "--tokens=16", "--steps=4", "--link-rate=unlimited"]
     fault = "--fault=step=2,kind=kill,machine=3"
