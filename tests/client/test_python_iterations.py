@@ -202,16 +202,16 @@ def test_lost_rank_fails_the_iteration_unless_it_is_allowed(clients):
 def test_lost_client_does_not_commit_with_the_other_ranks():  # CN130
     """The client of a dead machine gets the outcomes of its peers' steps through another one."""
     with start_small_cluster("2x2x1", allow_faults=True) as own:
-        trio = [own.connect([rank], world=WORLD) for rank in WORLD]
-        assert_iteration_commits(trio, 0)
+        own_clients = [own.connect([rank], world=WORLD) for rank in WORLD]
+        assert_iteration_commits(own_clients, 0)
         own.inject_fault("kill", machine=2)
         wait_for_member_count(own, 3)
-        assert_iteration_commits(trio[:2], 1, allow_lost_ranks=True)
+        assert_iteration_commits(own_clients[:2], 1, allow_lost_ranks=True)
         with (
             pytest.raises(hulmesh.IterationFailed, match=r"ranks \[2\] of this client were lost"),
-            trio[2].run_iteration(1, allow_lost_ranks=True),
+            own_clients[2].run_iteration(1, allow_lost_ranks=True),
         ):
-            trio[2].exchange({})
+            own_clients[2].exchange({})
 
 
 def test_restarted_process_learns_the_index_of_its_job(cluster):

@@ -1,4 +1,4 @@
-"""Nodes with several data threads: equal bits, one rate and one fate for each link, and stalls."""
+"""Nodes with several data threads: equal bits, a link's shared rate and failure, and stalls."""
 
 import contextlib
 import ctypes

@@ -307,7 +307,7 @@ void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   const auto get_wait = [&] {
     if (const std::optional<int> layer = select_layer()) {
       const double count =
-          rank.layers.ComputeRearRatio(*layer) * static_cast<double>(rank.queued_slot_count);
+          rank.layers.ComputeTrailingRatio(*layer) * static_cast<double>(rank.queued_slot_count);
       return policy_.GetWait(rank.queued_slot_count, static_cast<std::size_t>(count));
     }
     return policy_.GetWait(rank.queued_slot_count, rank.remaining_slots.count);

@@ -15,29 +15,30 @@ void LayerOrder::RecordArrival(JobId job, int layer) {
   std::erase_if(positions_, [&](const Position& position) { return position.job == job; });
   if (positions_.size() == kMaxJobCount) positions_.erase(positions_.begin());
   positions_.push_back({job, layer % layer_count_});
-  UpdateRearLayer();
+  UpdateTrailingLayer();
 }
 
 void LayerOrder::RecordBatch() {
   const std::size_t max_count = kMaxMissedTurnCount * positions_.size();
   for (Position& position : positions_) ++position.missed_batch_count;
   const auto is_idle = [&](const Position& each) { return each.missed_batch_count > max_count; };
-  if (std::erase_if(positions_, is_idle) > 0) UpdateRearLayer();
+  if (std::erase_if(positions_, is_idle) > 0) UpdateTrailingLayer();
 }
 
-// The rear layer is the one from which the others are nearest. So all hosts choose the same one.
-void LayerOrder::UpdateRearLayer() {
+// The trailing layer is the one from which the others are nearest. So all hosts choose the same
+// one.
+void LayerOrder::UpdateTrailingLayer() {
   std::pair<int, int> best(INT_MAX, 0);
-  for (const Position& rear : positions_) {
+  for (const Position& candidate : positions_) {
     int sum = 0;
-    for (const Position& other : positions_) sum += CountLayers(rear.layer, other.layer);
-    best = std::min(best, {sum, rear.layer});
+    for (const Position& other : positions_) sum += CountLayers(candidate.layer, other.layer);
+    best = std::min(best, {sum, candidate.layer});
   }
-  rear_layer_ = best.second;
+  trailing_layer_ = best.second;
   has_several_layers_ = !positions_.empty() && best.first > 0;
 }
 
-double LayerOrder::ComputeRearRatio(int layer) const {
+double LayerOrder::ComputeTrailingRatio(int layer) const {
   const auto count = std::ranges::count_if(
       positions_, [&](const Position& each) { return GetLead(each.layer) < GetLead(layer); });
   return static_cast<double>(count) / std::max<double>(std::ssize(positions_) - count, 1);

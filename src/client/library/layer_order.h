@@ -20,9 +20,9 @@ class LayerOrder {
   // False if all jobs are at one layer.
   [[nodiscard]] bool HasSeveralLayers() const { return has_several_layers_; }
   // Returns how far `layer` is ahead of the job that is furthest behind.
-  [[nodiscard]] int GetLead(int layer) const { return CountLayers(rear_layer_, layer); }
+  [[nodiscard]] int GetLead(int layer) const { return CountLayers(trailing_layer_, layer); }
   // Returns the number of jobs behind `layer`, divided by that of the others.
-  [[nodiscard]] double ComputeRearRatio(int layer) const;
+  [[nodiscard]] double ComputeTrailingRatio(int layer) const;
 
  private:
   struct Position {
@@ -34,11 +34,11 @@ class LayerOrder {
   [[nodiscard]] int CountLayers(int begin, int end) const {
     return (end - begin + layer_count_) % layer_count_;
   }
-  void UpdateRearLayer();
+  void UpdateTrailingLayer();
 
   int layer_count_;
   std::vector<Position> positions_;  // The latest arrival is last.
-  int rear_layer_ = 0;
+  int trailing_layer_ = 0;
   bool has_several_layers_ = false;
 };
 

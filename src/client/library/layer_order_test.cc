@@ -13,9 +13,9 @@ TEST(LayerOrderTest, JobThatHasBegunItsNextPassIsAhead) {
   EXPECT_TRUE(order.HasSeveralLayers());
   EXPECT_EQ(order.GetLead(22), 0);
   EXPECT_EQ(order.GetLead(1), 3);
-  EXPECT_EQ(order.ComputeRearRatio(22), 0);
-  EXPECT_EQ(order.ComputeRearRatio(23), 0.5);
-  EXPECT_EQ(order.ComputeRearRatio(1), 2);
+  EXPECT_EQ(order.ComputeTrailingRatio(22), 0);
+  EXPECT_EQ(order.ComputeTrailingRatio(23), 0.5);
+  EXPECT_EQ(order.ComputeTrailingRatio(1), 2);
   order.RecordArrival(2, 1);
   order.RecordArrival(3, 1);
   EXPECT_FALSE(order.HasSeveralLayers());
