@@ -566,15 +566,21 @@ def connect(
         trainable: Makes `exchange` differentiable: it dispatches, runs the expert function on the
             calling thread, and combines. The client is no worker, so `world` must include the
             experts' machines, and all of its clients pass this. Implies `tensors` and
-            `fixed_placement`.
+            `fixed_placement`. Off by default, since a forward pass is then 1.1 to 1.8 times as slow
+            (journal/gradients.md); pass it only to train.
         device: A GPU such as "cuda", on which the expert function gets its rows, and `fetch`
             returns its results. Implies `tensors`. The worker's functions run on the stream that
             is current now.
         durable: If False, no result is stored and no step is committed: a step ends when its rows
             have arrived, and its `step` is None. After its first step, the job goes on without
             etcd and the root. Excludes peers, `dispatch`, `run_iteration` and `get_outcome`.
-        priority: On links and in the workers' queues, the tokens of "high" jobs overtake those of
-            "normal" jobs. Jobs of one class take turns.
+            That saves a sync and a commit for each wait. It is not the default, since a crash loses
+            the results; pass it if the caller repeats a failed step and fetches none
+            (journal/non-durable-jobs.md).
+        priority: On links and in the workers' queues, a "high" job gets 15 times the share of a
+            "normal" one. Jobs of one class take turns, and a light job goes first anyway, so pass
+            "high" only for a job that needs more than an equal share. Beside a job that filled its
+            link, such a step took 155 ms instead of 282 (journal/job-isolation.md).
         timeout: Seconds for connecting, and the default of every call.
     """
     options = _native.ClientOptions()

@@ -115,6 +115,10 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
             config.placement = LoadPlacementFileFor(path, config.topology, config.layer_count);
           })
       ->excludes(replicas);
+  // Gain: with 512 slots, a step of `reference` takes 0.76-0.80 s instead of 0.93-0.96 s. Off by
+  // default because it needs spare slots and workers that load experts on request, and excludes
+  // clients with a fixed placement. Turn it on if the load is skewed and its hot experts last for
+  // many steps. Measurements: journal/rebalancing.md and journal/measurements-0.5.0.md.
   AddFlag(command, "--rebalance-slots", defaults.rebalance_slot_count,
           "Moves and replicates experts while serving, within this many slots a layer; 0 does not",
           AssignTo(&Config::rebalance_slot_count));
@@ -142,6 +146,10 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           FormatDuration(defaults.unclaimed_retention.value_or(Duration{})),
           "Serving time after which results that no client has received expire, or never",
           ParseInto(&Config::unclaimed_retention, ParseUnclaimedRetention));
+  // Gain of --no-fsync: a step of one token on each of 512 machines takes 27 ms instead of 32 ms;
+  // large steps gain nothing. Off by default because a power loss then loses acknowledged results.
+  // Turn it on if the disks sync slowly and the caller can recompute results. Measurements:
+  // journal/small-syncs.md.
   AddFlag(command, "--fsync,!--no-fsync", defaults.fsync,
           "Sync each copy before its step is acknowledged, so that it survives a power loss",
           AssignTo(&Config::fsync));

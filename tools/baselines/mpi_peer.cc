@@ -387,6 +387,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--chunk", options.chunk_token_count, "Tokens that a process sends at a time")
       ->check(CLI::PositiveNumber);
+  // Off by default because it was slower in each measured case (journal/baselines.md). Try it on a
+  // network with a longer round trip than loopback's.
   app.add_flag("--overlap", options.overlaps_chunks, "Keep three chunks in flight");
   CLI11_PARSE(app, argc, argv);
   MPI_Init(nullptr, nullptr);

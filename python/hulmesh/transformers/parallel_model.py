@@ -127,8 +127,11 @@ def parallelize(
         lockstep: Runs each expert once a layer, for the tokens of all processes, which saves CPU
             time (journal/whole-models.md). Off by default, since all processes must then run the
             same number of forward passes, and the death of one refuses tokens in that layer.
+            Pass it if they do so anyway; with one sequence each, a pass is 3 to 6% shorter.
         durable: If False, the steps of independent passes store no result and need no commit, as
-            in `connect`. Collective passes and calls stay durable.
+            in `connect`. Collective passes and calls stay durable. A pass of four layers then took
+            29 ms instead of 41 (journal/layer-alignment.md). It is not the default, since no result
+            can be fetched after a crash; pass it unless you fetch results.
         model_id: Identifies the experts' weights; by default a hash of all of them. Processes of a
             process group that read the same files divide that work, and any other reads them all.
         timeout: Seconds for the other processes to load their experts, for each layer, and for an
