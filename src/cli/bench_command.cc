@@ -9,6 +9,7 @@
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
 #include "client/library/status_query.h"
+#include "control/commit/etcd_call.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
 #include "operations/monitor/history.h"
@@ -36,12 +37,12 @@ void PrintReportScope(const RunReport& report) {
 // Copies the limit of each step from the cluster's history. Returns a line on the slowest step.
 std::string AddStepLimits(const StateDirectory& state_directory, RunReport& report) {
   constexpr std::size_t kMaxOtherStepCount = 10'000;  // Of other jobs.
-  constexpr Duration kTimeout = std::chrono::seconds(2);
   std::map<nlohmann::ordered_json, nlohmann::json> history;
   try {
     std::ignore = std::signal(SIGPIPE, SIG_IGN);
     const HistoryFilter filter{.max_count = report.GetSteps().size() + kMaxOtherStepCount};
-    for (nlohmann::json& step : ReadStepHistory(state_directory.GetRoot(), filter, kTimeout))
+    for (nlohmann::json& step :
+         ReadStepHistory(state_directory.GetRoot(), filter, EtcdCall::kTimeout))
       history[step["step"].get<StepId>()].swap(step);
   } catch (const Error& error) {
     return fmt::format("limit       unknown: {}\n", error.what());

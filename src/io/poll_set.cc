@@ -1,6 +1,7 @@
 #include "io/poll_set.h"
 
 #include <algorithm>
+#include <climits>
 #include <thread>
 
 #include "io/clock.h"
@@ -46,11 +47,10 @@ void PollSet::Add(const FileDescriptor& descriptor, bool has_output) {
 }
 
 bool PollSet::WaitUntil(Time deadline) {
-  constexpr Duration kMaxTimeout = std::chrono::hours(24);
   const Time now = ReadClock();
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
-      std::min(std::max(std::min(deadline, deadline_), now) - now, kMaxTimeout));
-  return CollectEvents(static_cast<int>(timeout.count()));
+      std::max(std::min(deadline, deadline_), now) - now);
+  return CollectEvents(static_cast<int>(std::min<std::int64_t>(timeout.count(), INT_MAX)));
 }
 
 // scripts/thread_suppressions.txt names this function.

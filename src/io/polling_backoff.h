@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/types.h"
 
 namespace hulmesh {
@@ -24,9 +25,6 @@ class PollingBackoff {
   // Other polling threads keep the CPU for long only if they have much input, and then this one has
   // too. So a yield that collects this many bytes per second is not slow.
   static constexpr double kMinCollectionRate = 16e6;
-  // The suspension doubles while the first attempts after it fail.
-  static constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(200);
-  static constexpr Duration kMaxSuspensionTime = std::chrono::milliseconds(6400);
 
   explicit PollingBackoff(int threads_per_cpu)
       : max_yield_time_(kTimeSlice + threads_per_cpu * kSmallRoundTime) {}
@@ -53,9 +51,8 @@ class PollingBackoff {
         excess_time_ < kToleratedYieldCount * max_yield_time_)
       return;
     excess_time_ = kToleratedYieldCount * max_yield_time_;
-    suspension_time_ = now < suspension_end_ + suspension_time_
-                           ? std::min(2 * suspension_time_, kMaxSuspensionTime)
-                           : kMinSuspensionTime;
+    const bool is_relapse = now < suspension_end_ + suspension_time_;
+    suspension_time_ = ComputeBackoff(is_relapse ? suspension_time_ : Duration{});
     suspension_end_ = now + suspension_time_;
   }
 
@@ -63,8 +60,8 @@ class PollingBackoff {
   Duration max_yield_time_;
   Duration slow_yield_time_{};
   Duration excess_time_{};
-  int slow_yield_count_ = 0;  // Since `excess_time_` was zero.
-  Duration suspension_time_{};
+  int slow_yield_count_ = 0;    // Since `excess_time_` was zero.
+  Duration suspension_time_{};  // Doubles while the first attempts after it fail.
   Time suspension_end_{};
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/backoff.h"
 #include "hulmesh/error.h"
 #include "io/clock.h"
 
@@ -12,12 +13,10 @@ namespace hulmesh {
 // grow with the elapsed time, so a short wait ends promptly and a long one costs little.
 template <typename Attempt>
 bool RetryUntil(Time deadline, const Attempt& attempt) {
-  constexpr Duration kMinPause = std::chrono::microseconds(500);
-  constexpr Duration kMaxPause = std::chrono::milliseconds(200);
   for (const Time start = ReadClock(); !attempt();) {
     const Time now = ReadClock();
     if (now >= deadline) return false;
-    std::this_thread::sleep_for(std::clamp((now - start) / 16, kMinPause, kMaxPause));
+    std::this_thread::sleep_for(std::clamp((now - start) / 16, kMinRetryDelay, kMaxRetryDelay));
   }
   return true;
 }

@@ -31,7 +31,7 @@ TEST(PollingBackoffTest, SuspendsForEverLongerWhileAnotherProgramTakesTimeSlices
     EXPECT_TRUE(backoff.IsSuspended(now - 1ms));
   }
   RecordSlowYield(backoff, now + 1min);
-  EXPECT_FALSE(backoff.IsSuspended(now + 1min + PollingBackoff::kMinSuspensionTime));
+  EXPECT_FALSE(backoff.IsSuspended(now + 1min + ComputeBackoff({})));
 }
 
 TEST(PollingBackoffTest, IgnoresStallsBetweenFastYields) {

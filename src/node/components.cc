@@ -218,8 +218,8 @@ void ControlAdapter::SendToClient(ConnectionId connection, ByteView messages) {
   node_.clients.SendToClient(connection, messages);
 }
 
-void ControlAdapter::SendStoreRequest(const StoreRequest& request) {
-  node_.environment.SendStoreRequest(request);
+void ControlAdapter::SendEtcdRequest(const EtcdRequest& request) {
+  node_.environment.SendEtcdRequest(request);
 }
 
 UnixMilliseconds ControlAdapter::GetUnixTime() const {
@@ -286,8 +286,8 @@ std::size_t StorageAdapter::GetUnreadBytes(ConnectionId connection) const {
   return node_.environment.GetUnreadBytes(connection);
 }
 
-void StorageAdapter::SendStoreRequest(const StoreRequest& request) {
-  node_.environment.SendStoreRequest(request);
+void StorageAdapter::SendEtcdRequest(const EtcdRequest& request) {
+  node_.environment.SendEtcdRequest(request);
 }
 
 void StorageAdapter::SendDirectRequest(std::uint64_t request_id, MachineId destination,

@@ -23,7 +23,7 @@ class TransportAdapter final : public TransportListener {
   NodeComponents& node_;
 };
 
-class ControlAdapter final : public ControlHost {
+class ControlAdapter final : public ControlEnvironment {
  public:
   explicit ControlAdapter(NodeComponents& node) : node_(node) {}
   void HandleEpochEnd() override;
@@ -38,7 +38,7 @@ class ControlAdapter final : public ControlHost {
   [[nodiscard]] std::vector<LogEntry> ProposeEntries() override;
   void SaveCheckpoint(const Checkpoint& checkpoint) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
-  void SendStoreRequest(const StoreRequest& request) override;
+  void SendEtcdRequest(const EtcdRequest& request) override;
   [[nodiscard]] UnixMilliseconds GetUnixTime() const override;
   void Log(LogLevel level, std::string_view message) override;
 
@@ -57,7 +57,7 @@ class StorageAdapter final : public StorageEnvironment {
                        const BackupBlock& block) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
-  void SendStoreRequest(const StoreRequest& request) override;
+  void SendEtcdRequest(const EtcdRequest& request) override;
   void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                          ByteView message) override;
   void SendDirectResponse(std::uint64_t request_id, ByteView message) override;
@@ -68,7 +68,7 @@ class StorageAdapter final : public StorageEnvironment {
   NodeComponents& node_;
 };
 
-class RebalancerAdapter final : public RebalancerHost {
+class RebalancerAdapter final : public RebalancerEnvironment {
  public:
   explicit RebalancerAdapter(NodeComponents& node) : node_(node) {}
   void RunInBackground(std::function<void()> task) override;

@@ -176,13 +176,13 @@ void Node::HandleClientClosed(ConnectionId connection, Time now) {
   parts_->gateway.HandleClosed(connection);
 }
 
-void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
+void Node::HandleEtcdResponse(const EtcdResponse& response, Time now) {
   parts_->now = now;
   parts_->has_control_input = true;
   if (response.request_id >= kFirstArchiveRequestId) {
     parts_->store->HandleArchiveResponse(response);
   } else {
-    parts_->control.HandleStoreResponse(response);
+    parts_->control.HandleEtcdResponse(response);
   }
 }
 

@@ -17,8 +17,8 @@
 #include "protocol/admin_message.h"
 #include "protocol/call_times.h"
 #include "protocol/cluster_status.h"
+#include "protocol/etcd_messages.h"
 #include "protocol/log_entries.h"
-#include "protocol/store_messages.h"
 #include "storage/store/disk.h"
 #include "topology/cluster_config.h"
 
@@ -44,9 +44,9 @@ class NodeEnvironment {
   virtual void CloseClient(ConnectionId connection) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.
   virtual void ResetLink(Port port) = 0;
-  // Makes one attempt, which ends in exactly one HandleStoreResponse within a few seconds. The node
+  // Makes one attempt, which ends in exactly one HandleEtcdResponse within a few seconds. The node
   // repeats slow requests, so several may be outstanding; a repetition should try another member.
-  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  virtual void SendEtcdRequest(const EtcdRequest& request) = 0;
   // Sends `message` over the management network to Node::HandleDirectRequest of any other machine,
   // which may get it more than once. Ends in exactly one HandleDirectResponse, also if that machine
   // is dead or paused.
@@ -145,7 +145,7 @@ class Node final : public LinkEndpoint {
   [[nodiscard]] std::size_t HandleClientBytes(ConnectionId connection, ByteView bytes, Time now);
   void HandleClientClosed(ConnectionId connection, Time now);
 
-  void HandleStoreResponse(const StoreResponse& response, Time now);
+  void HandleEtcdResponse(const EtcdResponse& response, Time now);
 
   // Leads to one SendDirectResponse with `request_id`, whether or not this machine is a member.
   void HandleDirectRequest(std::uint64_t request_id, ByteView message, Time now);

@@ -54,7 +54,6 @@ struct LinkState {
   bool has_available_worker = false;
   bool has_busy_worker = false;          // It is not available, but may answer a token.
   bool has_unresponsive_worker = false;  // Its reply is overdue. It only steers tokens.
-  bool has_worker_callback = false;      // As in ExpertsLoaded.
   std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
   std::uint8_t suspected_ports = 0;      // Bit p: that link is still up, but has fallen silent.
   std::uint8_t held_down_ports = 0;      // Bit p: its cable keeps failing; see LinkDamper.
@@ -70,8 +69,8 @@ struct LinkState {
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   // LinkStateDatabase relies on the order of the first four.
   HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
-                 has_busy_worker, has_unresponsive_worker, has_worker_callback, silent_ports,
-                 suspected_ports, held_down_ports, probation_ports, unresponsive_ports, capacities,
+                 has_busy_worker, has_unresponsive_worker, silent_ports, suspected_ports,
+                 held_down_ports, probation_ports, unresponsive_ports, capacities,
                  forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {

@@ -27,11 +27,22 @@ inline constexpr std::size_t kMaxTextBytes = 1024;
 // The clients that have the rank of one machine.
 inline constexpr std::size_t kMaxClientCount = 256;
 
-// A client that serves experts or has peers writes to each connection at least this often. After
-// kClientSilenceTimeout, plus the node's allowance for scheduling delays, it counts as paused.
+// A link or a client that is silent for this long, plus an allowance for delays, has failed.
+inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(700);
+// A process that shows that it runs, but sends no message for this long, has hung.
+inline constexpr Duration kHangTimeout = std::chrono::seconds(30);
+// Waits for a CPU of up to this time are normal at full load.
+inline constexpr Duration kNormalSchedulingDelay = std::chrono::milliseconds(100);
+// A client that serves experts or has peers writes to each connection at least this often.
 inline constexpr Duration kClientHeartbeatInterval = std::chrono::milliseconds(150);
-inline constexpr Duration kClientSilenceTimeout = std::chrono::milliseconds(700);
-static_assert(kClientSilenceTimeout > 4 * kClientHeartbeatInterval);
+static_assert(kSilenceTimeout > 4 * kClientHeartbeatInterval);
+
+// Receipts, counts and step summaries that arise within this time share a message.
+inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(100);
+// The root delays a write that is not urgent by this much at most, so that later ones share it. A
+// commit costs etcd, every disk and every node the same CPU time, however many calls it covers.
+// Measurements: journal/pipelined-layers.md.
+inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(300);
 
 // The Skip::next_index of a joining client, whose timeout takes effect only if all of its peers are
 // paused.
@@ -40,7 +51,7 @@ inline constexpr CallIndex kJoinerSkipIndex = 0;
 // outcome. The call gets no timeout, and fails only if one of its clients is paused now.
 inline constexpr std::uint32_t kPollCombineTimeout = 0;
 
-// A restarted node waits this long for the clients of its earlier process.
+// A client that has lost its node reconnects within this time once the node serves again.
 inline constexpr Duration kReconnectTimeout = std::chrono::seconds(1);
 // A new job waits this long for a worker of an expert that no other worker serves.
 inline constexpr Duration kWorkerStartTimeout = std::chrono::seconds(3);

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <new>
 
+#include "base/backoff.h"
 #include "io/file_descriptor.h"
 #include "io/polling_backoff.h"
 
@@ -43,9 +44,8 @@ class CpuContention {
     budget_time_ = budget_time;
     if (budget_time <= now + kTimePerStallTime * kToleratedStallTime) return;
     const Duration previous = contention_time_;
-    contention_time_ = now < contention_end_.load() + previous
-                           ? std::min(2 * previous, PollingBackoff::kMaxSuspensionTime)
-                           : PollingBackoff::kMinSuspensionTime;
+    contention_time_ =
+        ComputeBackoff(now < contention_end_.load() + previous ? previous : Duration{});
     contention_end_ = now + contention_time_.load();
     // Afterwards, one stall suffices.
     budget_time_ = contention_end_.load() + kTimePerStallTime * kToleratedStallTime;

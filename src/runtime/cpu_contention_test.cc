@@ -33,7 +33,7 @@ TEST(CpuContentionTest, LastsEverLongerWhileTheFirstAttemptAfterItStalls) {
   CpuContention contention;
   Time now = RecordFrequentStalls(contention, kStart);
   EXPECT_TRUE(contention.IsContended(now));
-  now += PollingBackoff::kMinSuspensionTime;
+  now += ComputeBackoff({});
   for (const Duration time : {400ms, 800ms, 1600ms, 3200ms, 6400ms, 6400ms}) {
     EXPECT_FALSE(contention.IsContended(now));
     contention.RecordStall(4ms, now += 4ms);
@@ -42,7 +42,7 @@ TEST(CpuContentionTest, LastsEverLongerWhileTheFirstAttemptAfterItStalls) {
   }
   now = RecordFrequentStalls(contention, now + 1min);
   EXPECT_TRUE(contention.IsContended(now));
-  EXPECT_FALSE(contention.IsContended(now + PollingBackoff::kMinSuspensionTime));
+  EXPECT_FALSE(contention.IsContended(now + ComputeBackoff({})));
 }
 
 TEST(CpuContentionTest, IsSharedWithForkedProcesses) {

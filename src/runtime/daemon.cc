@@ -167,7 +167,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     background_thread_ = std::jthread(std::move(task));
   }
   void ResetLink(Port port) override { links_.RequestReset(port); }
-  void SendStoreRequest(const StoreRequest& request) override {
+  void SendEtcdRequest(const EtcdRequest& request) override {
     if (request.condition) {  // Only a root writes the log.
       watcher_.RequestSettingsPublication();
       if (!watcher_.AreSettingsAccepted()) return;  // The node repeats the request, or resigns.
@@ -320,8 +320,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     has_client_backlog_ = clients_.Receive(poll_set_, *this);
     const std::size_t link_bytes = links_.Receive(poll_set_);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
-      for (const StoreResponse& response : etcd_.TakeResponses()) {
-        node_.HandleStoreResponse(response, ReadClock());
+      for (const EtcdResponse& response : etcd_.TakeResponses()) {
+        node_.HandleEtcdResponse(response, ReadClock());
       }
     }
     if (poll_set_.IsReadable(disk_.GetCompletionDescriptor())) {

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "io/clock.h"
+#include "io/retry.h"
 
 namespace hulmesh {
 namespace {
@@ -17,17 +18,17 @@ namespace {
 constexpr std::size_t kMaxBatchOperationCount = 16;
 // A wake-up and a request each cost tens of microseconds, whatever their size.
 constexpr std::size_t kMinWakeOperationCount = 4;
-constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
 }  // namespace
 
 int OpenWithRetries(const std::filesystem::path& path, int flags) {
-  while (true) {
-    const int result = open(path.c_str(), flags | O_CLOEXEC, 0600);
-    if (result >= 0 || (errno != EMFILE && errno != ENFILE)) return result;
-    std::this_thread::sleep_for(kOpenRetryInterval);
-  }
+  int result = -1;
+  RetryUntil(kNever, [&] {
+    result = open(path.c_str(), flags | O_CLOEXEC, 0600);
+    return result >= 0 || (errno != EMFILE && errno != ENFILE);
+  });
+  return result;
 }
 
 FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool uses_direct_io) {

@@ -9,8 +9,7 @@ namespace {
 
 // Backlogs move from node to node, so a longer time keeps the sum of more peaks, and a shorter one
 // costs more page faults. Measurements: journal/node-memory.md.
-constexpr Duration kBusyTrimInterval = std::chrono::seconds(4);
-constexpr Duration kIdleTrimDelay = std::chrono::seconds(5);
+constexpr Duration kTrimInterval = std::chrono::seconds(4);
 constexpr std::size_t kBusyRoundBytes = 16 << 10;
 
 }  // namespace
@@ -27,8 +26,8 @@ MemoryTrimmer::MemoryTrimmer(Scope scope) : scope_(scope) {
 
 void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now, bool has_busy_planes) {
   if (link_bytes >= kBusyRoundBytes || has_busy_planes) {
-    idle_trim_time_ = now + kIdleTrimDelay;
-    busy_trim_time_ = std::min(busy_trim_time_, now + kBusyTrimInterval);
+    idle_trim_time_ = now + kTrimInterval;
+    busy_trim_time_ = std::min(busy_trim_time_, now + kTrimInterval);
   }
   if (now < std::min(idle_trim_time_, busy_trim_time_)) return;
   const auto trim_pools = [&] {

@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "protocol/etcd_messages.h"
 #include "protocol/log_entries.h"
-#include "protocol/store_messages.h"
 
 // The keys of format version 1 that the log replaces. Those of its outcomes stay.
 namespace hulmesh {

@@ -30,7 +30,7 @@ void HistoryReader::VisitRecords(KeySpace space, std::uint64_t begin, std::uint6
                                  Visitor visit) const {
   while (end > begin) {
     const std::uint64_t page_begin = end - std::min(end - begin, kPageKeyCount);
-    const StoreResponse page = run_request_({.reads = {MakeKeyRange(space, page_begin, end)}});
+    const EtcdResponse page = run_request_({.reads = {MakeKeyRange(space, page_begin, end)}});
     for (auto entry = page.values.rbegin(); entry != page.values.rend(); ++entry) {
       const auto records = Decode<std::vector<Record>>(entry->value);
       if (!std::all_of(records.rbegin(), records.rend(), visit)) return;

@@ -17,7 +17,7 @@ struct HistoryFilter {
 class HistoryReader : private LogConsumer {
  public:
   // Returns etcd's definite answer, or throws.
-  using RequestRunner = std::function<StoreResponse(const StoreRequest&)>;
+  using RequestRunner = std::function<EtcdResponse(const EtcdRequest&)>;
 
   // Reads the log up to its head. `config` must outlive the reader.
   HistoryReader(const ClusterConfig& config, const LogLimits& limits, RequestRunner run_request);

@@ -8,12 +8,10 @@ namespace {
 
 constexpr std::size_t kRecordsPerKey = 64;
 constexpr int kMaxKeyCount = 16;  // Of one kind, in one transaction. The other records wait.
-// A transaction of its own could delay a step, so records wait this long for one that has entries.
-constexpr Duration kFlushDelay = std::chrono::milliseconds(250);
 
 template <typename Record>
 void AppendToRing(KeySpace space, std::uint64_t ring_length, std::deque<Record>& records,
-                  std::uint64_t& key_count, StoreRequest& request) {
+                  std::uint64_t& key_count, EtcdRequest& request) {
   // The ring would not keep more, and etcd refuses to write and delete a key in one transaction.
   while (records.size() > ring_length * kRecordsPerKey) records.pop_front();
   for (int count = 0; count < kMaxKeyCount && !records.empty(); ++count, ++key_count) {
@@ -31,7 +29,7 @@ void AppendToRing(KeySpace space, std::uint64_t ring_length, std::deque<Record>&
 void HistoryWriter::AddEvent(ClusterEvent event, Time now) {
   event.message = TruncateText(event.message, kMaxTextBytes);
   events_.push_back(std::move(event));
-  flush_time_ = std::min(flush_time_, now + kFlushDelay);
+  flush_time_ = std::min(flush_time_, now + kMaxCommitDelay);
 }
 
 void HistoryWriter::AddSlowSteps(const LogBatch& batch,
@@ -52,7 +50,7 @@ void HistoryWriter::AppendCommitDelay(LogBatch& batch) {
   commit_delay_.reset();
 }
 
-void HistoryWriter::AppendWrites(const LogBatch& batch, LogHead& head, StoreRequest& request) {
+void HistoryWriter::AppendWrites(const LogBatch& batch, LogHead& head, EtcdRequest& request) {
   AddSlowSteps(batch, std::nullopt);
   AppendToRing(KeySpace::kEvents, limits_.history_key_count, events_, head.event_key_count,
                request);
@@ -67,7 +65,7 @@ void HistoryWriter::HandleCommit(ByteView encoded_batch, Duration duration, Time
   AddSlowSteps(Decode<LogBatch>(encoded_batch), ConvertToMicroseconds(duration));
   if (slow_steps_.empty()) return;
   commit_delay_ = {ConvertToMicroseconds(duration)};
-  flush_time_ = std::min(flush_time_, now + kFlushDelay);
+  flush_time_ = std::min(flush_time_, now + kMaxCommitDelay);
 }
 
 }  // namespace hulmesh

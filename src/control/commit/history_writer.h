@@ -16,7 +16,7 @@ class HistoryWriter {
 
   void AddEvent(ClusterEvent event, Time now);
   // Adds what is pending, and the slow steps of `batch`, to the batch's transaction and its head.
-  void AppendWrites(const LogBatch& batch, LogHead& head, StoreRequest& request);
+  void AppendWrites(const LogBatch& batch, LogHead& head, EtcdRequest& request);
   // The transaction of the batch has taken `duration`.
   void HandleCommit(ByteView encoded_batch, Duration duration, Time now);
   // Adds an entry to `batch` if the latest batch with steps was slow. Call it before AppendWrites.

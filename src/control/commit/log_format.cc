@@ -96,7 +96,7 @@ LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch) {
   return cursor;
 }
 
-std::optional<LogBatch> FindProposedBatch(const StoreRequest& request) {
+std::optional<LogBatch> FindProposedBatch(const EtcdRequest& request) {
   for (const KeyValue& put : request.puts) {
     if (put.key.starts_with(GetPrefix(KeySpace::kLog))) return Decode<LogBatch>(put.value);
   }

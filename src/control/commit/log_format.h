@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "control/registry/registry.h"
+#include "protocol/etcd_messages.h"
 #include "protocol/step_time_histogram.h"
-#include "protocol/store_messages.h"
 
 // The keys and values of etcd in format versions 2 to 4. Version 3 only adds trailing fields to the
 // snapshot, and version 4 optional ones to a StepTiming, so earlier data needs no conversion.
@@ -123,6 +123,6 @@ enum class KeySpace : std::uint8_t {
 // Returns the log's cursor after `batch`, whose encoding is `encoded_batch`.
 [[nodiscard]] LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch);
 // Returns the batch that `request` would record, if any.
-[[nodiscard]] std::optional<LogBatch> FindProposedBatch(const StoreRequest& request);
+[[nodiscard]] std::optional<LogBatch> FindProposedBatch(const EtcdRequest& request);
 
 }  // namespace hulmesh

@@ -23,8 +23,8 @@ LogPosition LogReader::GetPosition() const {
   return (scratch_ ? scratch_->replica : replica_).GetCursor().position;
 }
 
-StoreRequest LogReader::MakeRequest() const {
-  StoreRequest request{.reads = {{kHeadKey}}};
+EtcdRequest LogReader::MakeRequest() const {
+  EtcdRequest request{.reads = {{kHeadKey}}};
   if (snapshot_position_ != 0) {
     request.reads.push_back({MakeSnapshotKey(snapshot_position_, snapshot_.size()),
                              MakeKey(KeySpace::kSnapshot, snapshot_position_ + 1),
@@ -37,7 +37,7 @@ StoreRequest LogReader::MakeRequest() const {
   return request;
 }
 
-bool LogReader::HandleResponse(const StoreResponse& response) {
+bool LogReader::HandleResponse(const EtcdResponse& response) {
   ReadHead(response);
   if (head_.cursor.position == 0) return true;
   const auto values = std::span(response.values).subspan(1);
@@ -56,7 +56,7 @@ bool LogReader::HandleResponse(const StoreResponse& response) {
   return true;
 }
 
-void LogReader::ReadHead(const StoreResponse& response) {
+void LogReader::ReadHead(const EtcdResponse& response) {
   const bool has_head = !response.values.empty() && response.values[0].key == kHeadKey;
   encoded_head_ = has_head ? response.values[0].value : Bytes{};
   head_ = {};

@@ -27,10 +27,10 @@ class LogReader {
             LogConsumer& consumer, const Checkpoint& seen)
       : config_(config), limits_(limits), replica_(replica), consumer_(consumer), seen_(seen) {}
 
-  [[nodiscard]] StoreRequest MakeRequest() const;
+  [[nodiscard]] EtcdRequest MakeRequest() const;
   // Takes the answer to the latest request, and returns true if the read is complete. Throws Error
   // if etcd contradicts `seen` or holds an unknown format.
-  [[nodiscard]] bool HandleResponse(const StoreResponse& response);
+  [[nodiscard]] bool HandleResponse(const EtcdResponse& response);
 
   // These three describe a complete read.
   [[nodiscard]] const LogHead& GetHead() const { return head_; }
@@ -48,7 +48,7 @@ class LogReader {
   };
 
   [[nodiscard]] LogPosition GetPosition() const;
-  void ReadHead(const StoreResponse& response);
+  void ReadHead(const EtcdResponse& response);
   void AppendSnapshotParts(std::span<const KeyValue> parts);
   void ApplyBatches(std::span<const KeyValue> batches);
 

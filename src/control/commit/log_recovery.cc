@@ -80,7 +80,7 @@ LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, 
     recovery.requests.push_back(
         {.puts = {{MakeSnapshotKey(registry.position, offset), {part.begin(), part.end()}}}});
   }
-  StoreRequest& request = recovery.requests.emplace_back();
+  EtcdRequest& request = recovery.requests.emplace_back();
   AppendIncompleteChunk(limits, replica, request);
   request.deletions = {MakeKeyRange(KeySpace::kLog, 0, registry.position),
                        MakeKeyRange(KeySpace::kSnapshot, 0, registry.position)};

@@ -7,7 +7,7 @@
 namespace hulmesh {
 
 struct LogRecovery {
-  std::vector<StoreRequest> requests;  // To run in order, while no machine reaches etcd.
+  std::vector<EtcdRequest> requests;  // To run in order, while no machine reaches etcd.
   StepId next_step = 0;
 };
 

@@ -29,16 +29,16 @@ ClusterId LogWriter::GetClusterId() const {
   return head_.cluster_id != 0 ? head_.cluster_id : MixBits(incarnation_);
 }
 
-StoreRequest LogWriter::MakeTransaction(std::deque<LogEntry>& entries) {
+EtcdRequest LogWriter::MakeTransaction(std::deque<LogEntry>& entries) {
   HULMESH_CHECK(replica_.GetCursor() == head_.cursor,
                 "the replica has position={}, but the head has position={}",
                 replica_.GetCursor().position, head_.cursor.position);
   LogBatch batch{head_.cursor, TakeEntries(entries, limits_.max_batch_bytes)};
   history_.AppendCommitDelay(batch);
   encoded_batch_ = Encode(batch);
-  StoreRequest request{.condition = KeyValue{kHeadKey, std::move(encoded_head_)},
-                       .puts = {{MakeKey(KeySpace::kLog, batch.base.position), encoded_batch_}},
-                       .reads = {{kHeadKey}}};
+  EtcdRequest request{.condition = KeyValue{kHeadKey, std::move(encoded_head_)},
+                      .puts = {{MakeKey(KeySpace::kLog, batch.base.position), encoded_batch_}},
+                      .reads = {{kHeadKey}}};
   if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
     head_.epoch = record->epoch;
   } else if (const auto* upgrade = std::get_if<FormatUpgraded>(&batch.entries.front())) {
@@ -57,7 +57,7 @@ StoreRequest LogWriter::MakeTransaction(std::deque<LogEntry>& entries) {
   return request;
 }
 
-void LogWriter::AppendSnapshotWrites(StoreRequest& request) {
+void LogWriter::AppendSnapshotWrites(EtcdRequest& request) {
   if (snapshot_.empty() &&
       head_.bytes_since_snapshot >=
           std::max<std::uint64_t>(limits_.snapshot_interval_bytes, 2 * head_.snapshot_bytes)) {
@@ -89,7 +89,7 @@ void LogWriter::AppendSnapshotWrites(StoreRequest& request) {
   }
 }
 
-std::optional<Bytes> LogWriter::HandleResponse(const StoreResponse& response, Time start_time,
+std::optional<Bytes> LogWriter::HandleResponse(const EtcdResponse& response, Time start_time,
                                                Time now) {
   // The condition also fails if an earlier attempt has applied, so only the head's value tells.
   if (response.values.empty() || response.values[0].value != encoded_head_) return std::nullopt;

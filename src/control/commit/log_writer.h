@@ -28,10 +28,10 @@ class LogWriter {
 
   // Moves the first entries, up to LogLimits::max_batch_bytes but at least one, into a transaction.
   // The replica must have applied all earlier batches. Repeating the transaction is safe.
-  [[nodiscard]] StoreRequest MakeTransaction(std::deque<LogEntry>& entries);
+  [[nodiscard]] EtcdRequest MakeTransaction(std::deque<LogEntry>& entries);
   // Takes the definite answer to any attempt of the transaction. Returns its encoded batch if that
   // is recorded, and std::nullopt if another root holds the head, which ends this writer's use.
-  [[nodiscard]] std::optional<Bytes> HandleResponse(const StoreResponse& response, Time start_time,
+  [[nodiscard]] std::optional<Bytes> HandleResponse(const EtcdResponse& response, Time start_time,
                                                     Time now);
 
   // The log's last batch, which an earlier root wrote, has reached the machines after `delay`.
@@ -44,7 +44,7 @@ class LogWriter {
   [[nodiscard]] Time GetFlushTime() const { return history_.GetFlushTime(); }
 
  private:
-  void AppendSnapshotWrites(StoreRequest& request);
+  void AppendSnapshotWrites(EtcdRequest& request);
 
   const LogLimits& limits_;
   const LogReplica& replica_;

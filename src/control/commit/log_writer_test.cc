@@ -34,7 +34,7 @@ struct Process final : LogConsumer {
   // Only the last attempt is answered. Returns false if another process holds the head.
   bool WriteEntry(const LogEntry& entry, int attempt_count = 1) {
     std::deque<LogEntry> entries{entry};
-    const StoreRequest request = writer->MakeTransaction(entries);
+    const EtcdRequest request = writer->MakeTransaction(entries);
     while (--attempt_count > 0) store.ApplyRequest(request);
     const std::optional<Bytes> batch = writer->HandleResponse(store.ApplyRequest(request), {}, {});
     if (batch) AdoptBatch(*batch);
@@ -97,7 +97,7 @@ TEST_F(LogWriterTest, RecoveryOvertakesTheLostEntriesAndKeepsTheSettings) {
   ASSERT_TRUE(root_.WriteEpoch() && root_.WriteStep());
   const Process reader(survivor, 3);
   const LogRecovery recovery = PlanLogRecovery(kLimits, reader.replica, reader.head, /*now=*/0);
-  for (const StoreRequest& request : recovery.requests) survivor.ApplyRequest(request);
+  for (const EtcdRequest& request : recovery.requests) survivor.ApplyRequest(request);
 
   Process successor(survivor, 5, MakeCheckpoint(root_.registry));
   EXPECT_GT(recovery.next_step, root_.registry.decided_step_count);

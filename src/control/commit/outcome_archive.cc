@@ -20,14 +20,14 @@ std::vector<CallRange> MakeIndex(const std::vector<Outcome>& outcomes) {
   return index;
 }
 
-void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, StoreRequest& request) {
+void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, EtcdRequest& request) {
   request.puts.push_back({MakeKey(KeySpace::kArchive, chunk), Encode(outcomes)});
   request.puts.push_back({MakeKey(KeySpace::kIndex, chunk), Encode(MakeIndex(outcomes))});
 }
 
 // Deletes the chunks before `end_chunk` that no pin overlaps.
 void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_length,
-                          std::uint64_t end_chunk, StoreRequest& request) {
+                          std::uint64_t end_chunk, EtcdRequest& request) {
   std::uint64_t next_chunk = 0;
   const auto delete_until = [&](std::uint64_t chunk) {
     if (next_chunk >= chunk) return;
@@ -46,7 +46,7 @@ void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_l
 }  // namespace
 
 void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, const LogBatch& batch,
-                         StoreRequest& request) {
+                         EtcdRequest& request) {
   const Registry& registry = replica.GetRegistry();
   const std::uint64_t chunk_length = limits.archive_chunk_length;
   std::vector<const Outcome*> new_outcomes;
@@ -74,7 +74,7 @@ void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, con
 }
 
 void AppendIncompleteChunk(const LogLimits& limits, const LogReplica& replica,
-                           StoreRequest& request) {
+                           EtcdRequest& request) {
   const std::uint64_t chunk =
       replica.GetRegistry().decided_step_count / limits.archive_chunk_length;
   std::vector<Outcome> outcomes;

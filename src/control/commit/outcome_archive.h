@@ -11,11 +11,11 @@ namespace hulmesh {
 // Adds the chunks that `batch` completes, and the deletions of those that it expires, to `request`.
 // `batch` is the next one for `replica`.
 void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, const LogBatch& batch,
-                         StoreRequest& request);
+                         EtcdRequest& request);
 
 // Adds the outcomes of `replica` that are in no chunk yet, for a log that skips the chunk's rest.
 void AppendIncompleteChunk(const LogLimits& limits, const LogReplica& replica,
-                           StoreRequest& request);
+                           EtcdRequest& request);
 
 // True if enough steps have followed the latest RetentionAdvanced entry for another one.
 [[nodiscard]] bool IsRetentionDue(const LogLimits& limits, const Registry& registry);

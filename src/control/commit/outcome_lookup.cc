@@ -48,16 +48,16 @@ void OutcomeLookup::SelectIndexPage(Lookup& lookup, std::uint64_t end_chunk,
 }
 
 void OutcomeLookup::StartNextRequest() {
-  if (store_call_.IsBusy() || lookups_.empty()) return;
+  if (etcd_call_.IsBusy() || lookups_.empty()) return;
   const Lookup& lookup = lookups_.front();
-  store_call_.Start({.reads = {lookup.chunk ? KeyRange{MakeKey(KeySpace::kArchive, *lookup.chunk)}
-                                            : MakeKeyRange(KeySpace::kIndex, lookup.begin_chunk,
-                                                           lookup.end_chunk)}},
-                    now_);
+  etcd_call_.Start({.reads = {lookup.chunk ? KeyRange{MakeKey(KeySpace::kArchive, *lookup.chunk)}
+                                           : MakeKeyRange(KeySpace::kIndex, lookup.begin_chunk,
+                                                          lookup.end_chunk)}},
+                   now_);
 }
 
-void OutcomeLookup::HandleStoreResponse(const StoreResponse& response) {
-  if (!store_call_.AcceptResponse(response)) return;
+void OutcomeLookup::HandleEtcdResponse(const EtcdResponse& response) {
+  if (!etcd_call_.AcceptResponse(response)) return;
   if (const std::optional<std::uint64_t> chunk = lookups_.front().chunk) {
     HandleChunk(*chunk, response.values.empty()
                             ? std::vector<Outcome>{}

@@ -3,8 +3,8 @@
 #include <list>
 #include <optional>
 
+#include "control/commit/etcd_call.h"
 #include "control/commit/log_replica.h"
-#include "control/commit/store_call.h"
 
 namespace hulmesh {
 
@@ -13,17 +13,17 @@ namespace hulmesh {
 class OutcomeLookup : public OutcomeFinder {
  public:
   // The references must outlive the lookup. `now` is the node's clock.
-  OutcomeLookup(const LogLimits& limits, const LogReplica& replica, StoreCall store_call,
+  OutcomeLookup(const LogLimits& limits, const LogReplica& replica, EtcdCall etcd_call,
                 const Time& now)
-      : limits_(limits), replica_(replica), store_call_(std::move(store_call)), now_(now) {}
+      : limits_(limits), replica_(replica), etcd_call_(std::move(etcd_call)), now_(now) {}
 
   void FindOutcome(const CallId& call, Handler handler) override;
   void FindOutcome(StepId step, Handler handler) override;
 
   // Ignores the responses to other requests. Throws CorruptData.
-  void HandleStoreResponse(const StoreResponse& response);
-  void Poll() { store_call_.Poll(now_); }
-  [[nodiscard]] Time GetNextDeadline() const { return store_call_.GetNextDeadline(); }
+  void HandleEtcdResponse(const EtcdResponse& response);
+  void Poll() { etcd_call_.Poll(now_); }
+  [[nodiscard]] Time GetNextDeadline() const { return etcd_call_.GetNextDeadline(); }
 
  private:
   struct Lookup {
@@ -43,7 +43,7 @@ class OutcomeLookup : public OutcomeFinder {
 
   const LogLimits& limits_;
   const LogReplica& replica_;
-  StoreCall store_call_;
+  EtcdCall etcd_call_;
   const Time& now_;
   std::list<Lookup> lookups_;  // The request in flight is that of the first.
 };

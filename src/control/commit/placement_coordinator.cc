@@ -4,14 +4,14 @@
 
 #include "control/commit/placement_staging.h"
 #include "control/registry/attached_hosts.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
-// How long a Switch waits for the worker of a new host to attach again. A computed placement is
-// better computed anew. An explicit one waits until its deadline, if its requester has repeated it
-// to this root.
-constexpr Duration kComputedRequestTimeout = std::chrono::seconds(1);
+// How long a Switch waits for the worker of a new host to attach again. A computed placement gets
+// only kReconnectTimeout, since it is better computed anew. An explicit one waits until its
+// deadline, if its requester has repeated it to this root.
 constexpr Duration kUnknownRequestTimeout = std::chrono::seconds(15);
 
 bool AttachesWorkerWithoutCallback(const LogEntry& entry) {
@@ -163,7 +163,7 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
   if (error.empty()) return ProposeSwitch(entries);
   lost_host_time_ = std::min(lost_host_time_, now);
   if (is_computed || may_be_rebalancing)
-    deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
+    deadline = std::min(deadline, lost_host_time_ + kReconnectTimeout);
   if (request == requests_.end())
     deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});

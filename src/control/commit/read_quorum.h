@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 namespace hulmesh {
 

@@ -1,5 +1,7 @@
 #include "control/exchange/compute_meter.h"
 
+#include "base/backoff.h"
+
 namespace hulmesh {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr double kHoldShare = 0.25;
 // A worker that has lost its load gets it back after the hold time, which shows whether it has
 // recovered. That can cost a slow step, so the time doubles whenever it has not.
 constexpr Duration kMinHoldTime = 2s;
-constexpr Duration kMaxHoldTime = 64s;
 
 }  // namespace
 
@@ -53,9 +54,8 @@ void ComputeMeter::EndSteps(Time now) {
 
 void ComputeMeter::MarkBound(Time now) {
   if (now >= bound_end_time_) {
-    hold_time_ = now < bound_end_time_ + kMaxHoldTime
-                     ? std::clamp(2 * hold_time_, kMinHoldTime, kMaxHoldTime)
-                     : kMinHoldTime;
+    const bool is_relapse = now < bound_end_time_ + kMaxBackoffFactor * kMinHoldTime;
+    hold_time_ = ComputeBackoff(is_relapse ? hold_time_ : Duration{}, kMinHoldTime);
   }
   bound_end_time_ = now + hold_time_;
 }

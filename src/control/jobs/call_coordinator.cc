@@ -8,9 +8,6 @@
 namespace hulmesh {
 namespace {
 
-// A live client may be about to submit a call that no machine has, such as one behind its window.
-constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
-
 // True if an active client has no rank in the job's next call, since its ranks have returned one by
 // one, for later calls. The job must not start without it, or it would miss the restart.
 bool HasAbsentClient(const Job& job) {

@@ -8,8 +8,6 @@ namespace {
 
 // The root's inquiry takes the last part of a call's timeout.
 constexpr int kTimeoutsPerInquiry = 10;
-constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
-constexpr Duration kPauseCheckInterval = std::chrono::seconds(1);
 
 // A larger batch takes much longer than a commit, and its memory should be freed early.
 constexpr std::size_t kMaxDelayedResultBytes = 1 << 20;
@@ -61,10 +59,10 @@ CallTracker::OpenCall* CallTracker::FindCall(const Caller& caller, CallIndex ind
 
 void CallTracker::SetTimeout(OpenCall& call, std::uint32_t milliseconds) const {
   const Duration timeout = std::chrono::milliseconds(milliseconds);
-  call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kMaxInquiryTimeout);
+  call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kInquiryTimeout);
   call.deadline = now_ + timeout;
   // Distant machines may answer only this inquiry in time.
-  call.slow_time = now_ + std::clamp(timeout / 2, kMaxInquiryTimeout, kSlowCallInterval);
+  call.slow_time = now_ + std::clamp(timeout / 2, kInquiryTimeout, kSlowCallInterval);
 }
 
 void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
@@ -235,13 +233,13 @@ void CallTracker::Poll() {
 }
 
 void CallTracker::CheckPausedClients(const Job& job, OpenCall& call) {
-  call.pause_check_time = now_ + kPauseCheckInterval;
+  call.pause_check_time = now_ + kInquiryTimeout;
   if (!exchange_.UsesRetiringPlacement(job.id)) return;
   outbox_.to_root.emplace_back(InquiryRequest{
       {job.id, job.next_index},
       job.version,
       InquiryReason::kPolled,
-      ConvertToMicroseconds(kMaxInquiryTimeout),
+      ConvertToMicroseconds(kInquiryTimeout),
       static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))});
 }
 

@@ -8,8 +8,6 @@ namespace {
 
 // A client's attachment can be recorded after its connection has closed, but not this much later.
 constexpr Duration kDepartureRetention = std::chrono::minutes(1);
-// A client that is runnable, but sends nothing for this long, has hung.
-constexpr Duration kMaxRunnableSilence = std::chrono::seconds(30);
 
 bool HasPeers(const Job& job, ClientId client) {
   return std::ranges::any_of(job.ranks, [&](const JobRank& rank) { return rank.client != client; });
@@ -188,11 +186,11 @@ bool ClientSessions::SendsHeartbeats(const Hello& hello) const {
 }
 
 void ClientSessions::DetectSilence(Duration scheduling_allowance) {
-  const Duration timeout = kClientSilenceTimeout + scheduling_allowance;
+  const Duration timeout = kSilenceTimeout + scheduling_allowance;
   for (auto& [connection, session] : sessions_) {
     if (session.is_silent || session.hello.group == kNoGroup) continue;
     Time silence_time = std::max(session.activity_time, session.runnable_time) + timeout;
-    if (now_ >= silence_time && now_ < session.activity_time + kMaxRunnableSilence &&
+    if (now_ >= silence_time && now_ < session.activity_time + kHangTimeout &&
         SendsHeartbeats(session.hello) && clients_.IsClientRunnable(connection)) {
       session.runnable_time = now_;
       silence_time = now_ + timeout;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/client_messages.h"
+#include "protocol/limits.h"
 #include "protocol/step_summary.h"
 
 // The messages between the job layers of machines. Each is valid in one epoch, and one that names a
@@ -53,11 +54,6 @@ struct CallReport {
   HULMESH_FIELDS(call, version, kind, ranks, shape, totals, timing, allows_delay)
 };
 
-// The root delays such a call's commit by this much at most, so that later calls share it. Each
-// commit costs etcd, every disk and every node the same CPU time, however many calls it covers.
-// Measurements: journal/pipelined-layers.md.
-inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(300);
-
 // Up the commit tree: a caller now waits for the outcomes of this call and all earlier ones.
 struct CommitRequest {
   CallId call;
@@ -90,6 +86,11 @@ struct UnnoticedCall {
   HULMESH_FIELDS(call, version, label)
 };
 
+// The longest time for which the root waits for the answers to an inquiry about a known call.
+inline constexpr Duration kInquiryTimeout = std::chrono::seconds(1);
+// The same for a call that may be on no machine. A live client may be about to submit it, for
+// example from behind its window.
+inline constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
 // A node reports a job's next call as slow at multiples of this age.
 inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
 

@@ -8,7 +8,6 @@ namespace {
 
 // A longer batch is split, so that each part fits a record and delays no other control message.
 constexpr std::size_t kMaxBatchBytes = 32 << 10;
-constexpr std::chrono::microseconds kPollInquiryTimeout = std::chrono::seconds(1);
 
 // Passes the encoded batches to `send`.
 template <typename Send>
@@ -49,8 +48,10 @@ void JobService::HandleCombine(const CallTracker::Caller& caller, const Combine&
   // The client repeats a poll, so the request may be lost.
   const Job* job = state_.registry.jobs.FindJob(caller.job);
   if (job == nullptr || job->next_index != combine.index || !state_.IsServing()) return;
-  outbox_.to_root.emplace_back(InquiryRequest{
-      {job->id, combine.index}, job->version, InquiryReason::kPolled, kPollInquiryTimeout.count()});
+  outbox_.to_root.emplace_back(InquiryRequest{{job->id, combine.index},
+                                              job->version,
+                                              InquiryReason::kPolled,
+                                              ConvertToMicroseconds(kInquiryTimeout)});
 }
 
 void JobService::HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query) {

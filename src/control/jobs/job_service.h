@@ -43,7 +43,7 @@ class JobService {
   void HandleRegistryChanged();
   void HandleEpochEnd();
 
-  // Has the contract of ControlHost::ProposeEntries. SendMessages must follow.
+  // Has the contract of ControlEnvironment::ProposeEntries. SendMessages must follow.
   void ProposeEntries(std::vector<LogEntry>& entries);
   void Poll(Duration scheduling_allowance);
   void SendMessages();

@@ -4,12 +4,6 @@
 #include "protocol/limits.h"
 
 namespace hulmesh {
-namespace {
-
-// Each machine, and then the root, merges the steps of this time into one message.
-constexpr Duration kSummaryDelay = std::chrono::milliseconds(100);
-
-}  // namespace
 
 const Job* NonDurableCalls::FindActiveJob(JobId id, ClientId client) const {
   const Job* job = state_.registry.jobs.FindJob(id);
@@ -85,7 +79,7 @@ void NonDurableCalls::HandleReport(const SummaryReport& report) {
 }
 
 StepSummary& NonDurableCalls::EditSummary() {
-  summary_time_ = std::min(summary_time_, now_ + kSummaryDelay);
+  summary_time_ = std::min(summary_time_, now_ + kNoticeInterval);
   return summary_;
 }
 

@@ -5,8 +5,6 @@
 namespace hulmesh {
 namespace {
 
-// The root waits this long for the answers of machines that have no rank in the call.
-constexpr std::chrono::microseconds kInquiryTimeout = std::chrono::seconds(2);
 // Of one connection, whose client may still await calls from before it joined.
 constexpr std::size_t kMaxWaiterCount = 4 * kMaxOpenCallCount;
 
@@ -82,7 +80,7 @@ void OutcomeNotifier::UpdateWaiters() {
     const CallId next_call{job->id, job->next_index};
     if (sent_inquiries_.emplace(next_call, job->version).second) {
       outbox_.to_root.emplace_back(InquiryRequest{next_call, job->version, InquiryReason::kQueried,
-                                                  kInquiryTimeout.count()});
+                                                  ConvertToMicroseconds(kSubmissionGracePeriod)});
     }
   }
 }

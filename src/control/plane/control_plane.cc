@@ -16,8 +16,8 @@ namespace {
 constexpr std::uint64_t kFirstLeadershipRequestId = 1;
 constexpr std::uint64_t kFirstLookupRequestId = std::uint64_t{1} << 62U;
 
-StoreCall MakeStoreCall(ControlHost& host, std::uint64_t first_request_id) {
-  return {[&host](const StoreRequest& request) { host.SendStoreRequest(request); },
+EtcdCall MakeEtcdCall(ControlEnvironment& environment, std::uint64_t first_request_id) {
+  return {[&environment](const EtcdRequest& request) { environment.SendEtcdRequest(request); },
           first_request_id};
 }
 
@@ -61,25 +61,27 @@ SubtreeReport MakePlacementReport(const PlacementTable& table, MachineId machine
 }  // namespace
 
 ControlPlane::ControlPlane(ClusterState& state, Transport& transport, LinkMonitor& monitor,
-                           ControlHost& host, const Time& now, const LogLimits& limits)
+                           ControlEnvironment& environment, const Time& now,
+                           const LogLimits& limits)
     : state_(state),
       transport_(transport),
-      host_(host),
+      environment_(environment),
       now_(now),
       limits_(limits),
       flooder_(state, transport, monitor, now),
       channel_(state, limits_, transport),
-      follower_(state, limits_, channel_, host),
-      lookup_(limits_, follower_.GetReplica(), MakeStoreCall(host, kFirstLookupRequestId), now),
-      leadership_(state, limits_, follower_, MakeStoreCall(host, kFirstLeadershipRequestId), *this,
-                  now),
+      follower_(state, limits_, channel_, environment),
+      lookup_(limits_, follower_.GetReplica(), MakeEtcdCall(environment, kFirstLookupRequestId),
+              now),
+      leadership_(state, limits_, follower_, MakeEtcdCall(environment, kFirstLeadershipRequestId),
+                  *this, now),
       durability_reports_(state, channel_),
       placement_reports_(state, channel_),
       placement_coordinator_(state.config, limits_, state.registry),
       telemetry_(state, channel_, follower_.GetLatestTelemetry()),
       status_(state, follower_.GetReplica(), leadership_.GetCommitTimes(), channel_, telemetry_,
-              host),
-      forwarder_(state, channel_, host) {
+              environment),
+      forwarder_(state, channel_, environment) {
   HULMESH_CHECK(limits.recent_outcome_count >= limits.archive_chunk_length,
                 "recent_outcome_count={} is below archive_chunk_length={}",
                 limits.recent_outcome_count, limits.archive_chunk_length);
@@ -214,10 +216,10 @@ bool ControlPlane::SendAdminMessage(MachineId destination, const AdminMessage& m
   return true;
 }
 
-void ControlPlane::HandleStoreResponse(const StoreResponse& response) {
-  leadership_.HandleStoreResponse(response);
-  lookup_.HandleStoreResponse(response);
-  status_.HandleStoreResponse(response, now_);
+void ControlPlane::HandleEtcdResponse(const EtcdResponse& response) {
+  leadership_.HandleEtcdResponse(response);
+  lookup_.HandleEtcdResponse(response);
+  status_.HandleEtcdResponse(response, now_);
 }
 
 void ControlPlane::AdoptEpoch(EpochRecord record) {
@@ -231,7 +233,7 @@ void ControlPlane::AdoptEpoch(EpochRecord record) {
   }
   const PathTree tree = BuildSpanningTree(state_.config.topology, record);
 
-  host_.HandleEpochEnd();
+  environment_.HandleEpochEnd();
   channel_.HandleEpochEnd();
   follower_.HandleEpochEnd();
   durability_reports_.HandleEpochEnd();
@@ -247,7 +249,7 @@ void ControlPlane::AdoptEpoch(EpochRecord record) {
   flooder_.HandleEpochBegin(previous_record);
   flooder_.Flood();
   leadership_.HandleEpochBegin();
-  host_.HandleEpochBegin();
+  environment_.HandleEpochBegin();
   follower_.HandleEpochBegin();
   forwarder_.HandleEpochBegin();
 }
@@ -307,7 +309,7 @@ void ControlPlane::UpdateView() {
     follower_.UpdateSubscription();
   }
   status_.RecordSuspects(now_);
-  host_.HandleViewChanged();
+  environment_.HandleViewChanged();
 }
 
 void ControlPlane::RecordWorkerChanges() {
@@ -346,10 +348,10 @@ std::optional<PlacementWait> ControlPlane::FindPlacementWait() const {
 
 std::vector<LogEntry> ControlPlane::CollectEntries() {
   const Registry& registry = state_.registry;
-  std::vector<LogEntry> entries = host_.ProposeEntries();
+  std::vector<LogEntry> entries = environment_.ProposeEntries();
   for (LogEntry& entry : entries) {
     if (auto* decision = std::get_if<CallDecided>(&entry)) {
-      decision->outcome.timing.decision_time = host_.GetUnixTime();
+      decision->outcome.timing.decision_time = environment_.GetUnixTime();
     }
   }
   RemoveObsoleteOverrides(state_.initial_config, registry, entries);
@@ -361,7 +363,7 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
 }
 
 void ControlPlane::Poll() {
-  const LocalFacts facts = host_.GetLocalFacts();
+  const LocalFacts facts = environment_.GetLocalFacts();
   if (state_.IsServing()) PublishReports(facts);
   if (now_ >= worker_event_time_) RecordWorkerChanges();
   RequestDrainChanges();

@@ -14,11 +14,11 @@ namespace hulmesh {
 // Spreads link states, epochs and the decision log, and on the root records them in etcd. Methods
 // that take messages or responses throw CorruptData for a malformed one, and Error if the machine
 // must stop, because etcd contradicts its checkpoint or belongs to another cluster.
-class ControlPlane : public OutcomeFinder, private LeadershipHost {
+class ControlPlane : public OutcomeFinder, private LeadershipEnvironment {
  public:
   // The references must outlive the control plane. `now` is the node's clock.
-  ControlPlane(ClusterState& state, Transport& transport, LinkMonitor& monitor, ControlHost& host,
-               const Time& now, const LogLimits& limits = {});
+  ControlPlane(ClusterState& state, Transport& transport, LinkMonitor& monitor,
+               ControlEnvironment& environment, const Time& now, const LogLimits& limits = {});
 
   // Takes what the machine's disk holds. Must precede any input.
   void SetCheckpoint(const Checkpoint& checkpoint) { follower_.SetCheckpoint(checkpoint); }
@@ -34,7 +34,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   [[nodiscard]] bool IsNeighborCutOff(Port port) const;
   // `port` is set for a message from a neighbor; otherwise `sender` sent it by unicast.
   void HandleMessage(std::optional<Port> port, MachineId sender, ByteView message);
-  void HandleStoreResponse(const StoreResponse& response);
+  void HandleEtcdResponse(const EtcdResponse& response);
 
   // Answers with SendToClient.
   // Requires that this machine is the root.
@@ -76,9 +76,9 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
  private:
   void AdoptEpoch(EpochRecord record) override;
   [[nodiscard]] std::vector<LogEntry> CollectEntries() override;
-  void Log(LogLevel level, std::string_view message) override { host_.Log(level, message); }
+  void Log(LogLevel level, std::string_view message) override { environment_.Log(level, message); }
 
-  [[nodiscard]] UnixMilliseconds GetUnixTime() const override { return host_.GetUnixTime(); }
+  [[nodiscard]] UnixMilliseconds GetUnixTime() const override { return environment_.GetUnixTime(); }
 
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
@@ -94,7 +94,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
 
   ClusterState& state_;
   Transport& transport_;
-  ControlHost& host_;
+  ControlEnvironment& environment_;
   const Time& now_;
   const LogLimits limits_;
   LinkStateFlooder flooder_;

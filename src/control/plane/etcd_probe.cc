@@ -9,19 +9,19 @@ constexpr Duration kMinInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-EtcdProbe::EtcdProbe(StoreSender send_request) : call_(std::move(send_request), kFirstRequestId) {}
+EtcdProbe::EtcdProbe(EtcdSender send_request) : call_(std::move(send_request), kFirstRequestId) {}
 
 void EtcdProbe::Refresh(Time now) {
   if (call_.IsBusy() || (answer_time_ && now < *answer_time_ + kMinInterval)) return;
   call_.Start({}, now);
 }
 
-void EtcdProbe::HandleResponse(const StoreResponse& response, Time now) {
+void EtcdProbe::HandleResponse(const EtcdResponse& response, Time now) {
   if (call_.AcceptResponse(response)) answer_time_ = now;
 }
 
 void EtcdProbe::Poll(Time now) {
-  if (now >= call_.GetStartTime() + StoreCall::kTimeout) call_.Abandon();
+  if (now >= call_.GetStartTime() + EtcdCall::kTimeout) call_.Abandon();
   call_.Poll(now);
 }
 

@@ -15,8 +15,8 @@ constexpr Duration kEvaluationDelay = 10ms;
 // What a side without a quorum waits, in epoch delays, if it has no members; less if it has more.
 constexpr int kMinorityDelayFactor = 4;
 // Once another machine has resigned, etcd is probably slow for all. At a long round trip, a
-// candidate needs longer than StoreCall::kTimeout to connect to its members and read.
-constexpr int kStoreTimeoutFactor = 3;
+// candidate needs longer than EtcdCall::kTimeout to connect to its members and read.
+constexpr int kEtcdTimeoutFactor = 3;
 // A resigned machine reads etcd after this time, which doubles with each further timeout.
 constexpr Duration kMinResignationTime = 5s;
 constexpr Duration kMaxResignationTime = 40s;
@@ -30,12 +30,12 @@ bool HasOtherResignedMachine(const ClusterState& state) {
 }  // namespace
 
 Leadership::Leadership(ClusterState& state, const LogLimits& limits, LogFollower& follower,
-                       StoreCall store_call, LeadershipHost& host, const Time& now)
+                       EtcdCall etcd_call, LeadershipEnvironment& environment, const Time& now)
     : state_(state),
       limits_(limits),
       follower_(follower),
-      store_call_(std::move(store_call)),
-      host_(host),
+      etcd_call_(std::move(etcd_call)),
+      environment_(environment),
       now_(now),
       evaluation_time_(now),
       last_change_time_(now),
@@ -57,7 +57,7 @@ void Leadership::SetDrained(const MachineSet& machines, bool is_drained) {
 void Leadership::HandleEpochBegin() {
   drained_ = state_.record.drained;
   read_component_ = {};
-  must_check_store_ = false;
+  must_check_etcd_ = false;
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
   // Another root may have recorded an epoch with the number of this machine's proposal.
   const EpochRecord& record = state_.record;
@@ -65,7 +65,7 @@ void Leadership::HandleEpochBegin() {
 }
 
 void Leadership::HandleObsoleteEpoch() {
-  must_check_store_ = true;
+  must_check_etcd_ = true;
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
 }
 
@@ -128,16 +128,16 @@ void Leadership::EvaluateLinkStates() {
     return scheduler_->EvaluateLinkStates(component, SelectMembers(component), last_change_time_,
                                           now_);
   }
-  if (!is_candidate && !must_check_store_) return;
+  if (!is_candidate && !must_check_etcd_) return;
   Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
   if (!state_.is_member && !state_.link_states.HasAllLinks()) {
     read_time = std::max(read_time, last_change_time_ + kMaxLinkStateWait);
   }
   // A candidate without a quorum checks whether the membership has changed. Starting machines are
   // mostly admitted before their check, and thousands of them would overload etcd.
-  const bool is_urgent = must_check_store_ && !is_starting;
+  const bool is_urgent = must_check_etcd_ && !is_starting;
   read_time = std::min(
-      read_time, last_read_time_ + (is_urgent ? StoreCall::kRetryInterval : StoreCall::kTimeout));
+      read_time, last_read_time_ + (is_urgent ? EtcdCall::kRetryInterval : EtcdCall::kTimeout));
   if (now_ >= read_time) {
     StartRead();
   } else {
@@ -153,18 +153,18 @@ void Leadership::StartRead() {
   seen.epoch = std::max(seen.epoch, state_.record.epoch);
   const LogReader& reader =
       reader_.emplace(state_.config, limits_, follower_.GetReplica(), follower_, seen);
-  store_call_.Start(reader.MakeRequest(), now_);
+  etcd_call_.Start(reader.MakeRequest(), now_);
 }
 
-void Leadership::HandleStoreResponse(const StoreResponse& response) {
-  if (!store_call_.AcceptResponse(response)) return;
+void Leadership::HandleEtcdResponse(const EtcdResponse& response) {
+  if (!etcd_call_.AcceptResponse(response)) return;
   if (writer_) {
     const std::optional<Bytes> encoded_batch =
-        writer_->HandleResponse(response, store_call_.GetStartTime(), now_);
+        writer_->HandleResponse(response, etcd_call_.GetStartTime(), now_);
     return encoded_batch ? HandleWrite(*encoded_batch) : HandleFailedWrite(response);
   }
   if (!reader_) return;
-  if (!reader_->HandleResponse(response)) return store_call_.Start(reader_->MakeRequest(), now_);
+  if (!reader_->HandleResponse(response)) return etcd_call_.Start(reader_->MakeRequest(), now_);
   HandleRead(*reader_);
   reader_.reset();
 }
@@ -180,8 +180,8 @@ void Leadership::MeasureLateBatch() {
   if (batch.base.decided_step_count == state_.registry.decided_step_count) return;
   // The decision's time is from the clock of the earlier root.
   const UnixMilliseconds decision_time = outcomes.back().timing.decision_time;
-  late_batch_delay_ =
-      std::chrono::milliseconds(std::max(host_.GetUnixTime(), decision_time) - decision_time);
+  late_batch_delay_ = std::chrono::milliseconds(
+      std::max(environment_.GetUnixTime(), decision_time) - decision_time);
   late_batch_end_position_ = state_.registry.position;
   commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
                             late_batch_delay_);
@@ -191,11 +191,11 @@ void Leadership::HandleRead(const LogReader& reader) {
   MeasureLateBatch();
   // Until then, a machine whose reads succeed and whose writes do not gives way to others.
   if (now_ >= probe_time_) probe_time_ = kNever;
-  must_check_store_ = false;
+  must_check_etcd_ = false;
   evaluation_time_ = now_ + kEvaluationDelay;
   const LogReplica& replica = follower_.GetReplica();
   const Epoch known_epoch = state_.record.epoch;
-  host_.AdoptEpoch(state_.registry.epochs.GetLatestRecord());
+  environment_.AdoptEpoch(state_.registry.epochs.GetLatestRecord());
   if (state_.record.epoch != known_epoch && state_.is_member) {
     candidacy_time_ = now_ + kLinkStateDelay;  // The states that led to it may still be in flight.
   }
@@ -218,11 +218,11 @@ void Leadership::HandleRead(const LogReader& reader) {
 
 void Leadership::HandleWrite(const Bytes& encoded_batch) {
   for (const EventDescription& event : std::exchange(proposed_events_, {}))
-    host_.Log(event.level, event.message);
+    environment_.Log(event.level, event.message);
   probe_time_ = kNever;
   const auto batch = Decode<LogBatch>(encoded_batch);
   if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
-    host_.AdoptEpoch(*record);
+    environment_.AdoptEpoch(*record);
     evaluation_time_ = now_;
     return;
   }
@@ -234,11 +234,11 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
     scheduler_->HandleCommit(now_);
     last_commit_time_ = now_;
     commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
-                              now_ - store_call_.GetStartTime());
+                              now_ - etcd_call_.GetStartTime());
   }
 }
 
-void Leadership::HandleFailedWrite(const StoreResponse& response) {
+void Leadership::HandleFailedWrite(const EtcdResponse& response) {
   const HostAddress local_host = state_.link_states.GetState(state_.machine).host;
   bool is_local_host_fenced = false;
   for (const HostAddress& host : response.replaced_hosts) {
@@ -264,16 +264,16 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   if (scheduler_->IsEpochDue(facts.has_step_in_flight, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
     if (now_ >= GetTakeoverTime(component)) return ProposeEpoch(component);
-    host_.Log(LogLevel::kWarning,
-              fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
-                          state_.view.members.GetCount()));
+    environment_.Log(LogLevel::kWarning,
+                     fmt::format("the root reaches only {} of {} members and stops",
+                                 component.GetCount(), state_.view.members.GetCount()));
     StopLeading();
     evaluation_time_ = now_;
     return;
   }
   if (!unwritten_entries_.empty()) return StartWrite();
   if (!CanPropose()) return;
-  std::vector<LogEntry> entries = host_.CollectEntries();
+  std::vector<LogEntry> entries = environment_.CollectEntries();
   // Every transaction needs an entry.
   if (entries.empty() && now_ >= writer_->GetFlushTime())
     entries.emplace_back(ServingTimeAdvanced{});
@@ -313,7 +313,7 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
 void Leadership::ProposeEntries(std::vector<LogEntry> entries,
                                 std::vector<EventDescription> events) {
   for (const auto& [kind, level, message] : events) {
-    writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
+    writer_->AddEvent({environment_.GetUnixTime(), kind, message}, now_);
   }
   proposed_events_ = std::move(events);
   unwritten_entries_.assign(std::move_iterator(entries.begin()), std::move_iterator(entries.end()));
@@ -328,21 +328,21 @@ void Leadership::StartWrite() {
       if (!address.ip.empty()) member_hosts.push_back(address);
     }
   }
-  StoreRequest request = writer_->MakeTransaction(unwritten_entries_);
+  EtcdRequest request = writer_->MakeTransaction(unwritten_entries_);
   // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
   request.member_hosts = std::move(member_hosts);
-  store_call_.Start(std::move(request), now_);
+  etcd_call_.Start(std::move(request), now_);
 }
 
 void Leadership::RecordEvents(const std::vector<EventDescription>& events) {
   for (const auto& [kind, level, message] : events) {
-    host_.Log(level, message);
-    if (writer_) writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
+    environment_.Log(level, message);
+    if (writer_) writer_->AddEvent({environment_.GetUnixTime(), kind, message}, now_);
   }
 }
 
 void Leadership::StopLeading() {
-  store_call_.Abandon();
+  etcd_call_.Abandon();
   reader_.reset();
   writer_.reset();
   scheduler_.reset();
@@ -361,25 +361,25 @@ void Leadership::ResignLeadership() {
 
 void Leadership::Poll(const LocalFacts& facts) {
   has_step_in_flight_ = facts.has_step_in_flight;
-  if (store_call_.IsBusy()) {
-    const Duration elapsed_time = now_ - store_call_.GetStartTime();
-    if (elapsed_time < StoreCall::kTimeout ||
-        (elapsed_time < kStoreTimeoutFactor * StoreCall::kTimeout &&
+  if (etcd_call_.IsBusy()) {
+    const Duration elapsed_time = now_ - etcd_call_.GetStartTime();
+    if (elapsed_time < EtcdCall::kTimeout ||
+        (elapsed_time < kEtcdTimeoutFactor * EtcdCall::kTimeout &&
          HasOtherResignedMachine(state_))) {
-      return store_call_.Poll(now_);
+      return etcd_call_.Poll(now_);
     }
-    host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
-              fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
-                          elapsed_time / 1s, state_.machine));
+    environment_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
+                     fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
+                                 elapsed_time / 1s, state_.machine));
     ResignLeadership();
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();
-  if (now_ >= probe_time_ && !store_call_.IsBusy()) StartRead();
-  if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(facts);
+  if (now_ >= probe_time_ && !etcd_call_.IsBusy()) StartRead();
+  if (IsLeading() && !etcd_call_.IsBusy()) ProposeNextBatch(facts);
 }
 
 Time Leadership::GetNextDeadline() const {
-  if (store_call_.IsBusy()) return store_call_.GetNextDeadline();
+  if (etcd_call_.IsBusy()) return etcd_call_.GetNextDeadline();
   const Time deadline = std::min(probe_time_, evaluation_time_);
   if (!IsLeading()) return deadline;
   return std::min({deadline, scheduler_->GetNextDeadline(now_),

@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "control/commit/etcd_call.h"
 #include "control/commit/log_writer.h"
-#include "control/commit/store_call.h"
 #include "control/membership/epoch_scheduler.h"
 #include "control/plane/commit_times.h"
 #include "control/plane/event_descriptions.h"
@@ -14,9 +14,9 @@
 namespace hulmesh {
 
 // What Leadership needs from the control plane.
-class LeadershipHost {
+class LeadershipEnvironment {
  public:
-  virtual ~LeadershipHost() = default;
+  virtual ~LeadershipEnvironment() = default;
 
   // Takes an epoch that etcd has recorded, and passes it on.
   virtual void AdoptEpoch(EpochRecord record) = 0;
@@ -32,13 +32,13 @@ class Leadership {
  public:
   // The references must outlive this object. `now` is the node's clock.
   Leadership(ClusterState& state, const LogLimits& limits, LogFollower& follower,
-             StoreCall store_call, LeadershipHost& host, const Time& now);
+             EtcdCall etcd_call, LeadershipEnvironment& environment, const Time& now);
 
   // True if this machine has written the current epoch and still holds the head.
   [[nodiscard]] bool IsLeading() const { return scheduler_ && state_.record.epoch == own_epoch_; }
   // True while it leads, no transaction is in flight, and the rate of outcomes permits another.
   [[nodiscard]] bool CanPropose() const {
-    return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
+    return IsLeading() && !etcd_call_.IsBusy() && now_ >= next_batch_time_;
   }
   // True from a timeout of etcd or a fenced write, until etcd answers this machine again.
   [[nodiscard]] bool HasResigned() const { return probe_time_ != kNever; }
@@ -54,7 +54,7 @@ class Leadership {
   // must be checked.
   void HandleObsoleteEpoch();
   // Ignores the responses to other requests. Throws Error if etcd contradicts this machine.
-  void HandleStoreResponse(const StoreResponse& response);
+  void HandleEtcdResponse(const EtcdResponse& response);
   void Poll(const LocalFacts& facts);
   [[nodiscard]] Time GetNextDeadline() const;
 
@@ -70,7 +70,7 @@ class Leadership {
   void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
   // Omits the replaced hosts from the next epochs, or resigns if this machine's host is one.
-  void HandleFailedWrite(const StoreResponse& response);
+  void HandleFailedWrite(const EtcdResponse& response);
   void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
   void ProposeNextBatch(const LocalFacts& facts);
   // Returns the machines of `component` that the next epoch would have.
@@ -85,8 +85,8 @@ class Leadership {
   ClusterState& state_;
   const LogLimits& limits_;
   LogFollower& follower_;
-  StoreCall store_call_;
-  LeadershipHost& host_;
+  EtcdCall etcd_call_;
+  LeadershipEnvironment& environment_;
   const Time& now_;
   std::optional<LogReader> reader_;
   std::optional<LogWriter> writer_;
@@ -99,7 +99,7 @@ class Leadership {
   LogPosition late_batch_end_position_ = 0;
   Duration late_batch_delay_{};
   MachineSet drained_;  // For the next epoch.
-  bool must_check_store_ = false;
+  bool must_check_etcd_ = false;
   bool has_step_in_flight_ = false;  // As of the latest Poll.
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.

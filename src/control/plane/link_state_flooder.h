@@ -5,7 +5,7 @@
 #include "control/membership/epoch_announcer.h"
 #include "control/membership/link_damper.h"
 #include "control/plane/cluster_state.h"
-#include "control/plane/control_host.h"
+#include "control/plane/control_environment.h"
 #include "control/plane/link_prober.h"
 #include "control/plane/loss_recorder.h"
 #include "dataplane/transport/link_monitor.h"

@@ -82,13 +82,13 @@ void LogFollower::AdoptBatch(ByteView encoded_batch) {
     child_positions_[port] = batch.base.position + batch.entries.size();
   }
   if (const Outcome* outcome = FindLastCommit(batch)) {
-    host_.RequestTelemetry(outcome->call, [this](StepTelemetry telemetry) {
+    environment_.RequestTelemetry(outcome->call, [this](StepTelemetry telemetry) {
       telemetry_ = std::move(telemetry);
       RecordLinkRates(state_, telemetry_);
     });
   }
   replica_.ApplyBatch(batch, encoded_batch,
-                      [&](const Outcome& outcome) { host_.HandleOutcome(outcome); });
+                      [&](const Outcome& outcome) { environment_.HandleOutcome(outcome); });
   SendBacklogs();
   PublishRegistry();
 }
@@ -135,8 +135,8 @@ void LogFollower::PublishRegistry() {
     applied_overrides_ = state_.registry.setting_overrides;
     ApplyOverrides(state_.initial_config, applied_overrides_, state_.config);
   }
-  host_.HandleRegistryChanged();
-  if (state_.is_member) host_.SaveCheckpoint(checkpoint_);
+  environment_.HandleRegistryChanged();
+  if (state_.is_member) environment_.SaveCheckpoint(checkpoint_);
 }
 
 }  // namespace hulmesh

@@ -5,7 +5,7 @@
 
 #include "control/commit/log_reader.h"
 #include "control/plane/control_channel.h"
-#include "control/plane/control_host.h"
+#include "control/plane/control_environment.h"
 
 namespace hulmesh {
 
@@ -16,10 +16,10 @@ class LogFollower : public LogConsumer {
  public:
   // The references must outlive the follower.
   LogFollower(ClusterState& state, const LogLimits& limits, ControlChannel& channel,
-              ControlHost& host)
+              ControlEnvironment& environment)
       : state_(state),
         channel_(channel),
-        host_(host),
+        environment_(environment),
         replica_(state.config, limits, state.registry) {}
 
   [[nodiscard]] const LogReplica& GetReplica() const { return replica_; }
@@ -49,7 +49,7 @@ class LogFollower : public LogConsumer {
 
   ClusterState& state_;
   ControlChannel& channel_;
-  ControlHost& host_;
+  ControlEnvironment& environment_;
   LogReplica replica_;
   SettingOverrides applied_overrides_;
   Checkpoint checkpoint_;

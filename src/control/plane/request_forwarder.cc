@@ -15,7 +15,8 @@ void RequestForwarder::SendRequest(std::uint64_t request_id, const Request& requ
 
 void RequestForwarder::HandleReply(const RootReply& reply) {
   const auto request = requests_.extract(reply.request_id);
-  if (!request.empty()) host_.SendToClient(request.mapped().connection, reply.client_message);
+  if (!request.empty())
+    environment_.SendToClient(request.mapped().connection, reply.client_message);
 }
 
 void RequestForwarder::HandleConnectionClosed(ConnectionId connection) {

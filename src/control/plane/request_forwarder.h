@@ -3,7 +3,7 @@
 #include <map>
 
 #include "control/plane/control_channel.h"
-#include "control/plane/control_host.h"
+#include "control/plane/control_environment.h"
 
 namespace hulmesh {
 
@@ -11,8 +11,9 @@ namespace hulmesh {
 class RequestForwarder {
  public:
   // The references must outlive the forwarder.
-  RequestForwarder(const ClusterState& state, ControlChannel& channel, ControlHost& host)
-      : state_(state), channel_(channel), host_(host) {}
+  RequestForwarder(const ClusterState& state, ControlChannel& channel,
+                   ControlEnvironment& environment)
+      : state_(state), channel_(channel), environment_(environment) {}
 
   void AddRequest(ConnectionId connection, Bytes client_message);
   void HandleReply(const RootReply& reply);
@@ -29,7 +30,7 @@ class RequestForwarder {
 
   const ClusterState& state_;
   ControlChannel& channel_;
-  ControlHost& host_;
+  ControlEnvironment& environment_;
   std::map<std::uint64_t, Request> requests_;
   std::uint64_t next_request_id_ = 0;
 };

@@ -56,7 +56,8 @@ void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telem
 
 ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                           const CommitTimes& commit_times,
-                          std::span<const MachineTelemetry> telemetry, const ControlHost& host) {
+                          std::span<const MachineTelemetry> telemetry,
+                          const ControlEnvironment& environment) {
   const Registry& registry = state.registry;
   ClusterStatus status{.epoch = state.record.epoch,
                        .root = state.record.root,
@@ -89,7 +90,7 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
   }
   if (HasJobWithoutWorkers(registry)) status.model_hosts.emplace_back();
   AddLoads(state, telemetry, status);
-  host.AddStatus(status);
+  environment.AddStatus(status);
   // The counts include the copies on the suspected machines.
   if (!status.suspected.IsEmpty()) status.result_counts.reset();
   return status;

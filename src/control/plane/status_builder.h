@@ -3,7 +3,7 @@
 #include "control/commit/log_replica.h"
 #include "control/plane/cluster_state.h"
 #include "control/plane/commit_times.h"
-#include "control/plane/control_host.h"
+#include "control/plane/control_environment.h"
 
 namespace hulmesh {
 
@@ -11,6 +11,6 @@ namespace hulmesh {
 [[nodiscard]] ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                                         const CommitTimes& commit_times,
                                         std::span<const MachineTelemetry> telemetry,
-                                        const ControlHost& host);
+                                        const ControlEnvironment& environment);
 
 }  // namespace hulmesh

@@ -106,7 +106,8 @@ void StatusService::AnswerLateRequests(Time now) {
     StatusReply reply{.status = BuildLocalStatus()};
     for (const ClientRequest& request : requests_) {
       reply.request_id = request.request_id;
-      if (is_late(request)) host_.SendToClient(request.connection, EncodeClientMessage(reply));
+      if (is_late(request))
+        environment_.SendToClient(request.connection, EncodeClientMessage(reply));
     }
     std::erase_if(requests_, is_late);
   }
@@ -122,7 +123,8 @@ bool StatusService::HasChildQuery() const {
 }
 
 ClusterStatus StatusService::BuildLocalStatus() const {
-  return BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult().machines, host_);
+  return BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult().machines,
+                     environment_);
 }
 
 ClusterStatus StatusService::BuildRootStatus(Time now) const {
@@ -206,7 +208,7 @@ void StatusService::AnswerClients(std::size_t request_count, ClusterStatus statu
   StatusReply reply{.status = std::move(status)};
   for (; request_count > 0; --request_count) {
     reply.request_id = requests_.front().request_id;
-    host_.SendToClient(requests_.front().connection, EncodeClientMessage(reply));
+    environment_.SendToClient(requests_.front().connection, EncodeClientMessage(reply));
     requests_.pop_front();
   }
 }

@@ -6,7 +6,7 @@
 #include "base/shared_vector.h"
 #include "control/commit/log_replica.h"
 #include "control/plane/commit_times.h"
-#include "control/plane/control_host.h"
+#include "control/plane/control_environment.h"
 #include "control/plane/etcd_probe.h"
 #include "control/plane/suspects.h"
 #include "control/plane/telemetry_collector.h"
@@ -44,14 +44,15 @@ class StatusService {
   // The references must outlive the service.
   StatusService(const ClusterState& state, const LogReplica& replica,
                 const CommitTimes& commit_times, ControlChannel& channel,
-                TelemetryCollector& telemetry, ControlHost& host)
+                TelemetryCollector& telemetry, ControlEnvironment& environment)
       : state_(state),
         replica_(replica),
         commit_times_(commit_times),
         channel_(channel),
         telemetry_(telemetry),
-        host_(host),
-        etcd_probe_([&host](const StoreRequest& request) { host.SendStoreRequest(request); }) {}
+        environment_(environment),
+        etcd_probe_(
+            [&environment](const EtcdRequest& request) { environment.SendEtcdRequest(request); }) {}
 
   void AddRequest(ConnectionId connection, const StatusRequest& request, Time now);
   void RecordSuspects(Time now) { suspect_history_.RecordSuspects(state_, now); }
@@ -59,7 +60,7 @@ class StatusService {
   void HandleQuery(Port port, const StatusQuery& query);
   // Throws CorruptData.
   void HandleUpdate(StatusUpdate update);
-  void HandleStoreResponse(const StoreResponse& response, Time now) {
+  void HandleEtcdResponse(const EtcdResponse& response, Time now) {
     etcd_probe_.HandleResponse(response, now);
   }
   void HandleLinkStatesChanged(Time now);
@@ -108,7 +109,7 @@ class StatusService {
   const CommitTimes& commit_times_;
   ControlChannel& channel_;
   TelemetryCollector& telemetry_;
-  ControlHost& host_;
+  ControlEnvironment& environment_;
   EtcdProbe etcd_probe_;
   SuspectHistory suspect_history_;
   std::deque<ClientRequest> requests_;  // Oldest first.

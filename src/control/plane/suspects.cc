@@ -3,12 +3,11 @@
 #include <set>
 
 #include "dataplane/transport/path_tree.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
-// Shorter suspicions are mostly a lack of CPU time.
-constexpr Duration kMinListedDuration = std::chrono::milliseconds(100);
 constexpr std::size_t kMinListedCount = 3;
 constexpr Duration kListingTime = std::chrono::minutes(1);
 // Both exceed the cost of a slow link.
@@ -117,7 +116,8 @@ void SuspectHistory::RecordSuspects(const ClusterState& state, Time now) {
   std::erase_if(start_times_, [&](const auto& entry) {
     const auto& [machine, start_time] = entry;
     if (suspects.Contains(machine)) return false;
-    if (now - start_time < kMinListedDuration) return true;
+    // Shorter suspicions are mostly a lack of CPU time.
+    if (now - start_time < kNormalSchedulingDelay) return true;
     std::deque<Time>& times = end_times_[machine];
     times.push_back(now);
     if (times.size() > kMinListedCount) times.pop_front();

@@ -45,10 +45,11 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
 
 }  // namespace
 
-Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host)
+Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector,
+                       RebalancerEnvironment& environment)
     : state_(state),
       collector_(collector),
-      host_(host),
+      environment_(environment),
       random_(state.incarnation),
       layers_(state.config.layer_count, LayerSchedule(state.config)) {}
 
@@ -231,7 +232,7 @@ HostLists Rebalancer::GetHosts(int layer) const {
 }
 
 std::vector<HostGroup> Rebalancer::ListHostGroups() const {
-  std::vector<HostGroup> groups = host_.ListTwoCallRanks();
+  std::vector<HostGroup> groups = environment_.ListTwoCallRanks();
   std::ranges::copy(ListModelGroups(state_), std::back_inserter(groups));
   // Their workers may be restarting, and no replica of another model replaces theirs.
   std::ranges::copy(ListDetachedModels(state_.registry), std::back_inserter(groups));
@@ -263,7 +264,8 @@ HostConstraints Rebalancer::MakeSearchConstraints() const {
   HostConstraints constraints = MakeConstraints();
   // A two-call job cannot use a replica outside its ranks.
   MachineSet targets = constraints.available_hosts;
-  for (const HostGroup& job : host_.ListTwoCallRanks()) targets = targets & job.serving_hosts;
+  for (const HostGroup& job : environment_.ListTwoCallRanks())
+    targets = targets & job.serving_hosts;
   if (targets.IsEmpty()) targets = constraints.available_hosts;
   MachineSet stable_targets = targets;
   for (const auto& [host, backoff] : crash_backoffs_) {
@@ -389,8 +391,9 @@ void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) 
 void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
                                   ComputeFunction compute) {
   computation_ = computation;
-  host_.RunInBackground([&topology = state_.config.topology, members = state_.view.members,
-                         computation = std::move(computation), compute = std::move(compute)] {
+  environment_.RunInBackground([&topology = state_.config.topology, members = state_.view.members,
+                                computation = std::move(computation),
+                                compute = std::move(compute)] {
     compute(MachineGraph(topology, members), *computation);
     computation->is_done = true;
   });
@@ -405,8 +408,9 @@ void Rebalancer::FinishRepair(Computation& computation) {
     targets_[layer] = std::move(hosts);
   }
   if (move_count > 0) {
-    host_.Log(LogLevel::kInfo,
-              fmt::format("rebalancing: {} new replicas replace unavailable ones", move_count));
+    environment_.Log(
+        LogLevel::kInfo,
+        fmt::format("rebalancing: {} new replicas replace unavailable ones", move_count));
   }
 }
 
@@ -416,10 +420,11 @@ void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
   if (GetHosts(layer) != hosts) return;
   if (!layers_[layer].FinishSearch(effort, hosts, computation.proposal)) return;
   LayerProposal& proposal = computation.proposal.value();
-  host_.Log(LogLevel::kInfo,
-            fmt::format("rebalancing: {} moves in layer {}, for a predicted {:.0f}% fewer bytes on "
-                        "the busiest link",
-                        proposal.move_count, layer, 100 * proposal.GetGain()));
+  environment_.Log(
+      LogLevel::kInfo,
+      fmt::format("rebalancing: {} moves in layer {}, for a predicted {:.0f}% fewer bytes on "
+                  "the busiest link",
+                  proposal.move_count, layer, 100 * proposal.GetGain()));
   targets_[layer] = std::move(proposal.hosts);
 }
 
@@ -449,7 +454,7 @@ void Rebalancer::RequestNextChange(Time now) {
   request_id_ = random_.DrawBits();
   request_hosts_ = GetServingHosts();
   retry_time_ = {};
-  host_.RequestPlacement(
+  environment_.RequestPlacement(
       {*request_id_, kLoadTimeout.count(),
        MakePlacementRows(layers, state_.config.GetMachineCount()),
        PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
@@ -465,7 +470,7 @@ void Rebalancer::FinishChange(Time now) {
   }
   DiscardTargets();
   if (result->error == kOutdatedBasisError) return;
-  host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
+  environment_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
   // The next target omits a host that does not serve, unless that has returned.
   const bool has_lost_host = result->error.find(kLostHostErrorText) != std::string::npos;
   retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kRetryDelay);

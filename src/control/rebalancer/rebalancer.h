@@ -12,9 +12,9 @@
 namespace hulmesh {
 
 // What a Rebalancer needs from its node. No method calls back into it.
-class RebalancerHost {
+class RebalancerEnvironment {
  public:
-  virtual ~RebalancerHost() = default;
+  virtual ~RebalancerEnvironment() = default;
   // Runs `task` outside the event loop. The previous task has ended.
   virtual void RunInBackground(std::function<void()> task) = 0;
   // Passes the request to the root, as a client would. Its result appears in the registry.
@@ -29,13 +29,14 @@ class RebalancerHost {
 class Rebalancer {
  public:
   // The references must outlive the rebalancer, and `collector` must call no handler after that.
-  Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host);
+  Rebalancer(const ClusterState& state, DemandSource& collector,
+             RebalancerEnvironment& environment);
   Rebalancer(const Rebalancer&) = delete;
   Rebalancer& operator=(const Rebalancer&) = delete;
   ~Rebalancer();
 
   void HandleOutcome(const Outcome& outcome);
-  // Takes the root's answer to a request of RebalancerHost::RequestPlacement.
+  // Takes the root's answer to a request of RebalancerEnvironment::RequestPlacement.
   void HandleReply(const RequestReply& reply, Time now);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
@@ -94,7 +95,7 @@ class Rebalancer {
 
   const ClusterState& state_;
   DemandSource& collector_;
-  RebalancerHost& host_;
+  RebalancerEnvironment& environment_;
   int slot_count_ = state_.config.rebalance_slot_count;  // As of the latest Poll.
   SplitMix random_;
   std::vector<LayerSchedule> layers_;

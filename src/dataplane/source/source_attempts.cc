@@ -1,4 +1,5 @@
 // The methods of Source that send attempts, and replace those that are lost or blocked.
+#include "base/backoff.h"
 #include "dataplane/relay/route_codec.h"
 #include "dataplane/source/source.h"
 
@@ -8,9 +9,6 @@ namespace {
 // A step is long if its links need several round trips of a token.
 constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
-// The wait for a host that reads the next entries of the log, or loads its experts.
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
 // The hedges of a shard's sources add at most one in this many tokens, after a burst.
 constexpr std::uint32_t kTokensPerHedge = 128;
 constexpr std::uint32_t kMaxHedgeBurst = 256;
@@ -33,8 +31,9 @@ void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
   if (IsRunning()) round_->retries.emplace(context_.now + delay, token_index);
 }
 
+// Waits for a host that reads the next entries of the log, or loads its experts.
 void Source::ScheduleRetry(std::uint32_t token_index, Duration& delay) {
-  delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay);
+  delay = ComputeRetryDelay(delay);
   ScheduleResend(token_index, delay);
 }
 

@@ -4,12 +4,13 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/limits.h"
+
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSilenceTimeout = 700ms;
 // The last part of each timeout. It also covers a flood of link states.
 constexpr Duration kConfirmationTime = 60ms;
 // A congested network delays and drops periodic heartbeats. The timeout is at least a multiple of
@@ -20,11 +21,7 @@ constexpr Duration kMaxLateness = 400ms;
 // a multiple of their recent lateness if that is more.
 constexpr Duration kToleratedStall = 260ms;
 constexpr int kSuspicionLatenessFactor = 6;
-// Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
-// hung.
-constexpr Duration kMaxStallTime = 30s;
-// Delays up to this are normal at full load, and do not lengthen the timeouts of clients.
-constexpr Duration kNormalSchedulingDelay = 100ms;
+// Only a delay beyond kNormalSchedulingDelay lengthens the timeouts of clients.
 constexpr int kSchedulingDelayFactor = 4;
 constexpr Duration kMaxSchedulingDelay = 2s;
 // A link is silent while it pays for its largest record.
@@ -58,7 +55,8 @@ void LinkMonitor::RecordReceive(Port port, Time now) {
 
 void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval) {
   for (Link& link : links_) {
-    if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
+    // Heartbeats do not excuse a neighbor whose event loop or disk has hung.
+    if (link.session != session || now > link.last_receive_time + kHangTimeout) continue;
     link.last_heartbeat_time = now;
     link.ClearSilence();
     if (interval == Duration{}) continue;

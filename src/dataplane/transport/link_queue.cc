@@ -41,23 +41,23 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
 RecordAttributes LinkQueue::GetFrontAttributes() const {
   const Bucket& bucket = *order_[GetFrontIndex()];
   const Entry entry = bucket.entries.GetFront();
-  return {.traffic_class = bucket.rank.traffic_class,
+  return {.traffic_class = bucket.key.traffic_class,
           .category = entry.category,
           .outlives_epoch = entry.outlives_epoch,
           .allows_detour = entry.allows_detour,
           .wakes_receiver = entry.wakes_receiver,
-          .priority = bucket.rank.priority,
+          .priority = bucket.key.priority,
           .stream = bucket.stream,
-          .backup_job = bucket.stream == nullptr ? bucket.rank.job : 0};
+          .backup_job = bucket.stream == nullptr ? bucket.key.job : 0};
 }
 
 bool LinkQueue::IsFrontMoreUrgent(const LinkQueue& other) const {
-  const Rank& rank = order_[GetFrontIndex()]->rank;
-  const Rank& other_rank = other.order_[other.GetFrontIndex()]->rank;
-  if (rank.traffic_class == other_rank.traffic_class && rank.job != other_rank.job) {
+  const PriorityKey& key = order_[GetFrontIndex()]->key;
+  const PriorityKey& other_key = other.order_[other.GetFrontIndex()]->key;
+  if (key.traffic_class == other_key.traffic_class && key.job != other_key.job) {
     return popped_count_ % 2 == other.popped_count_ % 2;
   }
-  return rank < other_rank;
+  return key < other_key;
 }
 
 RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
@@ -79,12 +79,12 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
   } while (size < budget_bytes && !bucket.entries.IsEmpty());
   bucket.bytes.Take(size, output);
   byte_count_ -= size;
-  const Rank& rank = bucket.rank;
-  if (rank.traffic_class == TrafficClass::kStep) {
+  const PriorityKey& key = bucket.key;
+  if (key.traffic_class == TrafficClass::kStep) {
     run.wakes_receiver |= turns_.IsOvertaking();
     turns_.Charge(static_cast<std::int64_t>(size));
   }
-  if (rank.traffic_class == TrafficClass::kBulk) {
+  if (key.traffic_class == TrafficClass::kBulk) {
     bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
   } else {
     bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, size);
@@ -107,7 +107,7 @@ void LinkQueue::EndEpoch(bool keeps_streams) {
   // Only control records outlive an epoch, and those precede all others.
   for (std::size_t index = order_.size(); index-- > 0;) {
     const Bucket& bucket = *order_[index];
-    if (bucket.rank.traffic_class != TrafficClass::kControl &&
+    if (bucket.key.traffic_class != TrafficClass::kControl &&
         (!keeps_streams || bucket.stream == nullptr)) {
       RemoveBucket(index);
     }
@@ -115,7 +115,7 @@ void LinkQueue::EndEpoch(bool keeps_streams) {
   std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
   FrameChecksum unused_checksum(0);
   for (ChunkedBytes record;
-       !IsEmpty() && order_.front()->rank.traffic_class == TrafficClass::kControl; record.Clear()) {
+       !IsEmpty() && order_.front()->key.traffic_class == TrafficClass::kControl; record.Clear()) {
     const RecordAttributes attributes = GetFrontAttributes();
     PopRun(0, record, unused_checksum);
     if (attributes.outlives_epoch)
@@ -125,42 +125,41 @@ void LinkQueue::EndEpoch(bool keeps_streams) {
 }
 
 std::size_t LinkQueue::GetFrontIndex() const {
-  const Rank& first = order_.front()->rank;
-  const Rank& last = order_.back()->rank;
+  const PriorityKey& first = order_.front()->key;
+  const PriorityKey& last = order_.back()->key;
   if (bulk_debt_bytes_ == 0 && last.traffic_class == TrafficClass::kBulk) return order_.size() - 1;
   if (first.traffic_class != TrafficClass::kStep || first.job == turns_.GetJob()) return 0;
   return FindBucket({TrafficClass::kStep, turns_.GetJob()});
 }
 
 std::size_t LinkQueue::GetTurnBytes(std::size_t index) const {
-  const Rank& rank = order_[index]->rank;
-  const Rank& last = order_.back()->rank;
-  if (rank.traffic_class == TrafficClass::kBulk) return 0;
+  const PriorityKey& key = order_[index]->key;
+  const PriorityKey& last = order_.back()->key;
+  if (key.traffic_class == TrafficClass::kBulk) return 0;
   const std::size_t size = last.traffic_class == TrafficClass::kBulk ? bulk_debt_bytes_ : SIZE_MAX;
-  if (rank.traffic_class != TrafficClass::kStep) return size;
+  if (key.traffic_class != TrafficClass::kStep) return size;
   return std::min<std::size_t>(size, turns_.GetRemainingAmount());
 }
 
-std::size_t LinkQueue::FindBucket(const Rank& rank) const {
-  return std::ranges::lower_bound(order_, rank, {}, &Bucket::rank) - order_.begin();
+std::size_t LinkQueue::FindBucket(const PriorityKey& key) const {
+  return std::ranges::lower_bound(order_, key, {}, &Bucket::key) - order_.begin();
 }
 
 LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   StepStream* const stream = attributes.stream;
-  Rank rank{attributes.traffic_class, attributes.backup_job};
+  PriorityKey key{attributes.traffic_class, attributes.backup_job};
   if (stream != nullptr) {
-    rank = {attributes.traffic_class, stream->tag.job, true, stream->tag.index,
-            attributes.priority};
+    key = {attributes.traffic_class, stream->tag.job, true, stream->tag.index, attributes.priority};
   }
-  std::size_t index = FindBucket(rank);
+  std::size_t index = FindBucket(key);
   // A call has several streams if its ranks have different tags.
-  for (; index < order_.size() && order_[index]->rank == rank; ++index) {
+  for (; index < order_.size() && order_[index]->key == key; ++index) {
     if (order_[index]->stream == stream) return *order_[index];
   }
-  if (rank.traffic_class == TrafficClass::kStep)
-    turns_.AddJob(rank.job, stream != nullptr && stream->tag.has_high_priority != 0);
+  if (key.traffic_class == TrafficClass::kStep)
+    turns_.AddJob(key.job, stream != nullptr && stream->tag.has_high_priority != 0);
   Bucket& bucket = AllocateBucket();
-  bucket.rank = rank;
+  bucket.key = key;
   bucket.stream = stream;
   order_.insert(order_.begin() + static_cast<std::ptrdiff_t>(index), &bucket);
   return bucket;
@@ -184,12 +183,12 @@ void LinkQueue::RemoveBucket(std::size_t index) {
   bucket.bytes.Clear();
   order_.erase(order_.begin() + static_cast<std::ptrdiff_t>(index));
   const auto has_same_job = [&](std::size_t other) {  // Index -1 wraps.
-    return other < order_.size() && order_[other]->rank.traffic_class == TrafficClass::kStep &&
-           order_[other]->rank.job == bucket.rank.job;
+    return other < order_.size() && order_[other]->key.traffic_class == TrafficClass::kStep &&
+           order_[other]->key.job == bucket.key.job;
   };
-  if (bucket.rank.traffic_class == TrafficClass::kStep && !has_same_job(index - 1) &&
+  if (bucket.key.traffic_class == TrafficClass::kStep && !has_same_job(index - 1) &&
       !has_same_job(index))
-    turns_.RemoveJob(bucket.rank.job);
+    turns_.RemoveJob(bucket.key.job);
   if (std::less()(&bucket, &inline_buckets_.front()) ||
       std::less()(&inline_buckets_.back(), &bucket)) {
     free_extra_buckets_.push_back(&bucket);

@@ -66,7 +66,7 @@ using RecordParts = std::initializer_list<ByteView>;
 // The records that wait for one link, ordered by class. Jobs take turns as JobTurns says. A job's
 // backups go first, and its other records are ordered by call, priority and arrival. While bulk
 // records wait, they get a fixed small share of the link, so that repair cannot starve.
-// Records of one rank are stored back to back in their wire form, so a hop costs one copy.
+// Records of one key are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
   LinkQueue() { order_.reserve(kInlineBucketCount); }
@@ -83,7 +83,7 @@ class LinkQueue {
   }
   // Compares the front records of two queues of one machine. Those of two jobs take turns.
   [[nodiscard]] bool IsFrontMoreUrgent(const LinkQueue& other) const;
-  // Moves the front record as ByteQueue::Take does, and then others of its rank while it is their
+  // Moves the front record as ByteQueue::Take does, and then others of its key while it is their
   // turn and fewer than `budget_bytes` are moved. Adds their hashes to `checksum`.
   RecordRun PopRun(std::size_t budget_bytes, ChunkedBytes& output, FrameChecksum& checksum);
 
@@ -96,13 +96,13 @@ class LinkQueue {
   void EndEpoch(bool keeps_streams);
 
  private:
-  struct Rank {
+  struct PriorityKey {
     TrafficClass traffic_class = TrafficClass::kControl;
     JobId job = 0;
     bool has_stream = false;
     CallIndex index = 0;
     std::uint16_t priority = 0;
-    auto operator<=>(const Rank&) const = default;
+    auto operator<=>(const PriorityKey&) const = default;
   };
   struct Entry {
     std::uint64_t hash;
@@ -112,9 +112,9 @@ class LinkQueue {
     bool allows_detour;
     bool wakes_receiver;
   };
-  // The records of one rank and stream, oldest first.
+  // The records of one key and stream, oldest first.
   struct Bucket {
-    Rank rank;
+    PriorityKey key;
     StepStream* stream = nullptr;
     CompactQueue<Entry> entries;  // Empty if the bucket is not in use.
     ByteQueue bytes;
@@ -127,13 +127,13 @@ class LinkQueue {
   [[nodiscard]] std::size_t GetFrontIndex() const;
   // Returns how many bytes the bucket at `index`, which has the turn, may send before another.
   [[nodiscard]] std::size_t GetTurnBytes(std::size_t index) const;
-  // Returns the index of the first bucket whose rank is not below `rank`.
-  [[nodiscard]] std::size_t FindBucket(const Rank& rank) const;
+  // Returns the index of the first bucket whose key is not below `key`.
+  [[nodiscard]] std::size_t FindBucket(const PriorityKey& key) const;
   [[nodiscard]] Bucket& OpenBucket(const RecordAttributes& attributes);
   [[nodiscard]] Bucket& AllocateBucket();
   void RemoveBucket(std::size_t index);
 
-  std::vector<Bucket*> order_;  // The buckets in use, by ascending rank.
+  std::vector<Bucket*> order_;  // The buckets in use, by ascending key.
   std::size_t byte_count_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.

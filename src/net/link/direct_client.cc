@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/check.h"
 
 namespace hulmesh {
@@ -99,7 +100,7 @@ void DirectClient::ScheduleRedial(Request& request, Time now) {
   Require<IoError>(now < request.last_dial_time, "the peer has closed each connection");
   request.attempt.reset();
   request.stream.reset();
-  request.wake_time = now + Listener::kPauseTime;
+  request.wake_time = now + kMaxRetryDelay;
 }
 
 }  // namespace hulmesh

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/backoff.h"
 #include "io/clock.h"
 #include "net/link/direct_server.h"
 #include "topology/topology_builders.h"
@@ -124,7 +125,7 @@ TEST_P(DirectClientTest, DialsAgainWhileTheServerIsAtItsLimit) {
   for (std::uint8_t id = 0; id < kRequestCount; ++id) {
     client_.SendRequest(id, kServer, Bytes{id}, now_);
   }
-  RunUntil([&] { return now_ > 1h + 3 * Listener::kPauseTime; });
+  RunUntil([&] { return now_ > 1h + 3 * kMaxRetryDelay; });
   EXPECT_EQ(requests_.size(), DirectServer::kMaxRequestCount);
   is_disk_stalled_ = false;
   RunUntil([&] { return responses_.size() == kRequestCount; });

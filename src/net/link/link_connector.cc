@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/backoff.h"
 #include "base/check.h"
 #include "base/hash.h"
 #include "io/unix_socket.h"
@@ -19,7 +20,6 @@ using namespace std::chrono_literals;
 // host back together, so that it does not rejoin through a few of them.
 constexpr Duration kConnectTimeout = 300ms;
 constexpr Duration kMinBackoff = 10ms;
-constexpr Duration kMaxBackoff = 200ms;
 constexpr std::size_t kMaxAttemptCount = 32;
 // Holds what a link sends in the longest batching delay.
 constexpr int kLocalSendBufferBytes = 256 << 10;
@@ -241,16 +241,13 @@ void LinkConnector::FailDial(Port port, Time attempt_time) {
 }
 
 void LinkConnector::LogFailure(const Error& error, Time now) {
-  if (now < next_warning_time_) return;
-  next_warning_time_ = now + Listener::kWarningInterval;
-  spdlog::warn("rejected a link: {}", error.what());
+  if (warning_limiter_.TryAcquire(now)) spdlog::warn("rejected a link: {}", error.what());
 }
 
 void LinkConnector::ScheduleRedial(Port port, bool has_succeeded, Time attempt_time) {
   Dialer& dialer = dialers_[port];
   dialer.is_active = false;
-  dialer.backoff =
-      has_succeeded ? kMinBackoff : std::clamp(2 * dialer.backoff, kMinBackoff, kMaxBackoff);
+  dialer.backoff = ComputeRetryDelay(has_succeeded ? Duration{} : dialer.backoff, kMinBackoff);
   dialer.retry_time = attempt_time + dialer.backoff;
 }
 

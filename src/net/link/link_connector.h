@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/buffered_socket.h"
+#include "io/warning_limiter.h"
 #include "net/link/link_handshake.h"
 #include "net/link/listener.h"
 #include "operations/deployment/deployment.h"
@@ -96,7 +97,7 @@ class LinkConnector {
   Listener local_listener_;
   std::list<Attempt> attempts_;  // Oldest first.
   std::array<Dialer, kPortCount> dialers_;
-  Time next_warning_time_{};
+  WarningLimiter warning_limiter_;
 };
 
 }  // namespace hulmesh

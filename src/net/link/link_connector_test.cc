@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 
+#include "base/backoff.h"
 #include "io/clock.h"
 #include "io/unix_socket.h"
 #include "operations/deployment/credentials.h"
@@ -79,7 +80,7 @@ TEST_F(LinkConnectorTest, ConnectsAfterDialAndAcceptHaveLackedDescriptors) {
   for (int round = 0; round < 3; ++round) EXPECT_FALSE(RunRound());
   const Time start = ReadClock();
   int wake_up_count = 0;
-  for (; ReadClock() < start + 2 * Listener::kPauseTime; ++wake_up_count) RunRound(1s);
+  for (; ReadClock() < start + 2 * kMaxRetryDelay; ++wake_up_count) RunRound(1s);
   EXPECT_LT(wake_up_count, 10) << "the pending connection makes the event loop spin";
   SetDescriptorLimit(original_limit_.rlim_cur);
   EXPECT_TRUE(RunUntilConnected());

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/backoff.h"
 #include "base/check.h"
 #include "hulmesh/error.h"
 #include "io/clock.h"
@@ -38,11 +39,8 @@ FileDescriptor Listener::Accept(const PollSet& poll_set) {
     return AcceptConnection(socket_);
   } catch (const IoError& error) {
     const Time now = ReadClock();
-    resume_time_ = now + kPauseTime;
-    if (now >= next_warning_time_) {
-      next_warning_time_ = now + kWarningInterval;
-      spdlog::warn("{}", error.what());
-    }
+    resume_time_ = now + kMaxRetryDelay;
+    if (warning_limiter_.TryAcquire(now)) spdlog::warn("{}", error.what());
     return {};
   }
 }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <chrono>
-
 #include "io/poll_set.h"
+#include "io/warning_limiter.h"
 
 namespace hulmesh {
 
@@ -13,10 +12,6 @@ inline constexpr int kReservedDescriptorCount = 32;
 // pending and the socket stays readable. The listener then pauses, so the event loop does not spin.
 class Listener {
  public:
-  static constexpr Duration kPauseTime = std::chrono::milliseconds(100);
-  // Between two warnings about connections, which a peer can cause at any rate.
-  static constexpr Duration kWarningInterval = std::chrono::seconds(60);
-
   // Accepts no connection that would leave fewer than `reserved_count` descriptors free.
   explicit Listener(FileDescriptor socket, int reserved_count = 0)
       : socket_(std::move(socket)), reserved_count_(reserved_count) {}
@@ -31,7 +26,7 @@ class Listener {
   FileDescriptor socket_;
   int reserved_count_;
   Time resume_time_{};  // Zero unless the latest accept failed.
-  Time next_warning_time_{};
+  WarningLimiter warning_limiter_;
 };
 
 }  // namespace hulmesh

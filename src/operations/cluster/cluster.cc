@@ -29,9 +29,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// How long a host of an existing cluster waits for others that start at the same time.
-constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
-
 // A removal leaves mount points and their ancestors, as directories without files.
 bool HasFiles(const fs::path& path) {
   if (!fs::is_directory(path)) return fs::exists(path);

@@ -33,7 +33,7 @@ ClusterConfig MakeConfig() {
   return config;
 }
 
-StoreResponse WaitForResponse(EtcdClient& etcd) {
+EtcdResponse WaitForResponse(EtcdClient& etcd) {
   while (true) {
     pollfd entry{.fd = etcd.GetEventDescriptor().Get(), .events = POLLIN};
     poll(&entry, 1, -1);
@@ -68,12 +68,12 @@ class ClusterTest : public testing::Test {
     });
   }
   // Repeats the request until its outcome is known.
-  StoreResponse RunTransaction(const StoreRequest& request) {
-    StoreResponse response;
+  EtcdResponse RunTransaction(const EtcdRequest& request) {
+    EtcdResponse response;
     EXPECT_TRUE(WaitUntil([&] {
       etcd_.SendRequest(request);
       response = WaitForResponse(etcd_);
-      return response.status != StoreStatus::kUnknown;
+      return response.status != EtcdStatus::kUnknown;
     }));
     return response;
   }
@@ -155,12 +155,12 @@ TEST_P(EtcdTransportTest, TransactionWritesOnlyIfItsConditionHolds) {
   }
   Bytes large_value(3 << 20);  // Exceeds the flow control windows and the socket buffers.
   std::iota(large_value.begin(), large_value.end(), 0);
-  const StoreRequest create{.request_id = 5,
-                            .condition = KeyValue{"test/a"},
-                            .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c"}},
-                            .reads = {{"test/", "test0"}}};
-  for (const StoreStatus expected : {StoreStatus::kApplied, StoreStatus::kConditionFailed}) {
-    const StoreResponse response = RunTransaction(create);
+  const EtcdRequest create{.request_id = 5,
+                           .condition = KeyValue{"test/a"},
+                           .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c"}},
+                           .reads = {{"test/", "test0"}}};
+  for (const EtcdStatus expected : {EtcdStatus::kApplied, EtcdStatus::kConditionFailed}) {
+    const EtcdResponse response = RunTransaction(create);
     EXPECT_EQ(response.request_id, 5);
     EXPECT_EQ(response.status, expected);
     ASSERT_EQ(response.values.size(), 3);
@@ -168,14 +168,14 @@ TEST_P(EtcdTransportTest, TransactionWritesOnlyIfItsConditionHolds) {
     EXPECT_TRUE(response.values[1].value == large_value);
   }
 
-  StoreRequest remove{.condition = KeyValue{"test/a", {2}},
-                      .puts = {{"test/d", large_value}, {"test/e", large_value}},
-                      .deletions = {{"test/a", "test/c"}},
-                      .reads = {{"test/a"}, {"test/", "test0"}}};
+  EtcdRequest remove{.condition = KeyValue{"test/a", {2}},
+                     .puts = {{"test/d", large_value}, {"test/e", large_value}},
+                     .deletions = {{"test/a", "test/c"}},
+                     .reads = {{"test/a"}, {"test/", "test0"}}};
   EXPECT_EQ(RunTransaction(remove).values.size(), 4);
   remove.condition->value = {1};
-  const StoreResponse removed = RunTransaction(remove);
-  EXPECT_EQ(removed.status, StoreStatus::kApplied);
+  const EtcdResponse removed = RunTransaction(remove);
+  EXPECT_EQ(removed.status, EtcdStatus::kApplied);
   ASSERT_EQ(removed.values.size(), 3);
   EXPECT_EQ(removed.values[0].key, "test/c");
 }
@@ -206,8 +206,8 @@ TEST_F(ClusterTest, EtcdClientStaysAwayFromPausedLeaderOnceItIsReplaced) {
       }
       pollfd entry{.fd = etcd_.GetEventDescriptor().Get(), .events = POLLIN};
       poll(&entry, 1, 10);
-      for (const StoreResponse& response : etcd_.TakeResponses()) {
-        if (response.request_id >= first_id && response.status == StoreStatus::kApplied) return;
+      for (const EtcdResponse& response : etcd_.TakeResponses()) {
+        if (response.request_id >= first_id && response.status == EtcdStatus::kApplied) return;
       }
     }
   };
@@ -288,7 +288,7 @@ TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
   }
   EtcdClient etcd(deployment, other);
   etcd.SendRequest({.puts = {{"test", {7}}}});
-  EXPECT_EQ(WaitForResponse(etcd).status, StoreStatus::kUnknown);
+  EXPECT_EQ(WaitForResponse(etcd).status, EtcdStatus::kUnknown);
   EXPECT_TRUE(RunTransaction({.reads = {{"test"}}}).values.empty());
 }
 
@@ -298,12 +298,12 @@ TEST_F(ClusterTest, ReplacedHostCannotWriteUntilItsAddressIsPublishedAgain) {
     return RunTransaction({.condition = KeyValue{"test/absent"}, .puts = {{"test/a", {1}}}}).status;
   };
   const Deployment first = PublishAddress("127.0.0.2");
-  EXPECT_EQ(write_as(first), StoreStatus::kApplied);
+  EXPECT_EQ(write_as(first), EtcdStatus::kApplied);
   const Deployment spare = PublishAddress("127.0.0.3");
-  EXPECT_EQ(write_as(first), StoreStatus::kConditionFailed);
-  EXPECT_EQ(write_as(spare), StoreStatus::kApplied);
-  EXPECT_EQ(write_as(PublishAddress("127.0.0.2")), StoreStatus::kApplied);
-  EXPECT_EQ(write_as(spare), StoreStatus::kConditionFailed);
+  EXPECT_EQ(write_as(first), EtcdStatus::kConditionFailed);
+  EXPECT_EQ(write_as(spare), EtcdStatus::kApplied);
+  EXPECT_EQ(write_as(PublishAddress("127.0.0.2")), EtcdStatus::kApplied);
+  EXPECT_EQ(write_as(spare), EtcdStatus::kConditionFailed);
 }
 
 TEST_F(ClusterTest, WritesFailOnceAMembersHostIsReplaced) {
@@ -317,22 +317,22 @@ TEST_F(ClusterTest, WritesFailOnceAMembersHostIsReplaced) {
                            .reads = {{"test/a"}},
                            .member_hosts = std::move(member_hosts)});
   };
-  EXPECT_EQ(write_with({member}, 1).status, StoreStatus::kApplied);
+  EXPECT_EQ(write_with({member}, 1).status, EtcdStatus::kApplied);
   const HostAddress spare = PublishAddress("127.0.0.3").GetHostAddress(1);
   // Without `member_hosts`, the write belongs to the previous epoch.
-  for (const StoreResponse& response : {write_with({}, 2), write_with({member}, 3)}) {
-    EXPECT_EQ(response.status, StoreStatus::kConditionFailed);
+  for (const EtcdResponse& response : {write_with({}, 2), write_with({member}, 3)}) {
+    EXPECT_EQ(response.status, EtcdStatus::kConditionFailed);
     EXPECT_EQ(response.replaced_hosts, std::vector{member});
     EXPECT_EQ(response.values.at(0).value, Bytes{1});
   }
-  EXPECT_EQ(write_with({spare}, 4).status, StoreStatus::kApplied);
+  EXPECT_EQ(write_with({spare}, 4).status, EtcdStatus::kApplied);
   std::ignore = PublishAddress("127.0.0.4");
   EXPECT_EQ(write_with({}, 5).replaced_hosts, std::vector{spare});
 }
 
 TEST_F(ClusterTest, EtcdKeepsDataThroughPausedAndWipedMembers) {
   RunTransaction({.puts = {{"test", {7}}}});
-  const StoreRequest read{.reads = {{"test"}}};
+  const EtcdRequest read{.reads = {{"test"}}};
   Inject("kind=pause,etcd_member=0");
   EXPECT_EQ(RunTransaction(read).values.at(0).value, Bytes{7});
   Inject("kind=restart,etcd_member=0,wipe");

@@ -8,9 +8,12 @@
 
 #include "base/check.h"
 #include "control/commit/history_reader.h"
+#include "control/membership/epoch_scheduler.h"
 #include "hulmesh/types.h"
 #include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
+#include "net/link/link_connector.h"
 #include "operations/cluster/etcd_changes.h"
 #include "operations/cluster/etcd_member.h"
 #include "operations/cluster/etcd_program.h"
@@ -20,7 +23,7 @@
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
 #include "operations/deployment/credentials.h"
-#include "operations/etcd/blocking_store.h"
+#include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
 #include "runtime/cluster_log.h"
@@ -41,11 +44,9 @@ constexpr std::array kStageDescriptions{"has not begun", "accepts the new creden
 // the barrier when it finds that all have reached a stage.
 constexpr const char* kBarrierKey = "rotation/barrier";
 
-constexpr Duration kPollInterval = 50ms;
-constexpr Duration kPollIntervalPerHost = 2ms;
-// A handshake keeps its keys for up to 3 s, and an epoch admits a new link within another 2 s.
-constexpr Duration kAdmissionTime = 6s;
-constexpr Duration kLateRotationTimeout = 5s;
+constexpr Duration kPollIntervalPerHost = 2ms;  // Bounds the hosts' load on etcd.
+// A handshake keeps its keys until its timeout, and then an epoch admits the new link.
+constexpr Duration kAdmissionTime = kHandshakeTimeout + kMaxLinkStateWait + kMaxEpochDelay;
 constexpr std::size_t kMaxNameCount = 8;
 
 struct RotationRecord {
@@ -370,10 +371,10 @@ class CredentialRotator {
   }
 
   // A host with both credentials can rejoin, and then links hosts with only the old ones. One that
-  // is rotating late gets kLateRotationTimeout to finish. A live one that has yet to
+  // is rotating late gets kAdmissionTime to finish. A live one that has yet to
   // abandon another rotation gets the whole timeout, since the barrier may predate that rotation.
   void RequireNoPartialRotations() {
-    const Time deadline = std::min(deadline_, ReadClock() + kLateRotationTimeout);
+    const Time deadline = std::min(deadline_, ReadClock() + kAdmissionTime);
     std::vector<std::string> names;
     Retry([&] {
       names.clear();
@@ -414,8 +415,9 @@ class CredentialRotator {
 
   // Established links are not authenticated again, so a host with a member is never left out.
   [[nodiscard]] std::set<int> ListRequiredHosts() const {
-    BlockingStore store(deployment_, state_directory_, StoreCall::kTimeout);
-    const HistoryReader reader(config_, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+    BlockingEtcdClient etcd(deployment_, state_directory_, EtcdCall::kTimeout);
+    const HistoryReader reader(config_, {},
+                               std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
     std::set<int> hosts = ListEtcdHosts();
     for (const MachineId machine : reader.GetReplica().GetRegistry().members.ToVector()) {
       hosts.insert(GetHostIndex(config_, machine));
@@ -460,7 +462,7 @@ class CredentialRotator {
 
   // Calls `attempt` until it returns an empty string instead of what is missing.
   void Retry(const std::function<std::string()>& attempt) {
-    while (true) {
+    RetryUntil(kNever, [&] {
       const bool is_last_attempt = ReadClock() >= deadline_;
       std::string deficit;
       try {
@@ -473,13 +475,13 @@ class CredentialRotator {
       } catch (const Unavailable& error) {
         deficit = error.what();
       }
-      if (deficit.empty()) return;
+      if (deficit.empty()) return true;
       Require<Error>(!is_last_attempt,
                      "the rotation is unfinished after {} s, and can be repeated: {}",
                      options_.timeout / 1s, deficit);
-      std::this_thread::sleep_for(kPollInterval +
-                                  kPollIntervalPerHost * std::ssize(deployment_.host_ips));
-    }
+      std::this_thread::sleep_for(kPollIntervalPerHost * std::ssize(deployment_.host_ips));
+      return false;
+    });
   }
 
   // The lock is not held while waiting, because the rotation may be waiting for an `up`.

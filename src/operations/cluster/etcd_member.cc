@@ -35,7 +35,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplacementTimeout = 120s;
 constexpr Duration kPeerListTimeout = 30s;
-constexpr Duration kDataPollInterval = 100ms;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
 // Written by `up --create`. It has an effect only on a member that has never run.
@@ -166,7 +165,7 @@ std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, 
                      "members have lost their data, see `hulmesh recover`: {}",
                      member, error.what());
     }
-    std::this_thread::sleep_for(200ms);
+    std::this_thread::sleep_for(kMaxRetryDelay);
   }
 }
 
@@ -279,16 +278,18 @@ void WaitUntilDataIsDeleted(const StateDirectory& state_directory, int member) {
   // The descriptor follows a rename of the whole state directory, which deletes nothing.
   const FileDescriptor root(open(state_directory.GetRoot().c_str(), O_PATH | O_CLOEXEC));
   const StateDirectory opened_directory(fmt::format("/proc/self/fd/{}", root.Get()));
-  for (bool had_data = false;; std::this_thread::sleep_for(kDataPollInterval)) {
+  bool had_data = false;
+  RetryUntil(kNever, [&] {
     try {
       const bool has_data =
           HasEtcdData(opened_directory, member) &&
           std::filesystem::exists(GetEtcdContentPath(opened_directory, member) / "snap/db");
-      if (std::exchange(had_data, has_data) && !has_data) return;
+      return std::exchange(had_data, has_data) && !has_data;
     } catch (const std::exception&) {
       // That is no evidence of a deletion, and etcd exits by itself if its disk fails.
+      return false;
     }
-  }
+  });
 }
 
 // A child of the member checks its data, renews its certificate, and ends it if its data is

@@ -15,7 +15,7 @@
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
-#include "operations/etcd/blocking_store.h"
+#include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/settings_record.h"
@@ -26,7 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStoreTimeout = std::chrono::seconds(60);
+constexpr Duration kEtcdTimeout = std::chrono::seconds(60);
 
 // It is on the file system of the member's data, which may have its own disk.
 fs::path GetScratchPath(const StateDirectory& state_directory, int member) {
@@ -81,14 +81,14 @@ void CopyDurably(const fs::path& source, const fs::path& destination) {
   SyncDirectory(destination);
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingStore& store) {
-  const HistoryReader reader(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd) {
+  const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   const LogRecovery recovery = PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
                                                ReadWallClock() / std::chrono::milliseconds(1));
-  for (const StoreRequest& request : recovery.requests) store.RunRequest(request);
-  store.RunRequest(
+  for (const EtcdRequest& request : recovery.requests) etcd.RunRequest(request);
+  etcd.RunRequest(
       {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}}});
-  const HistoryReader check(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+  const HistoryReader check(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
                  "etcd has not stored the recovered log; nothing was changed");
   return {.known_step_count = reader.GetHead().cursor.decided_step_count,
@@ -97,7 +97,7 @@ EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingStore& store)
 
 // --force-new-cluster cuts the log at the stored commit index, but the database keeps the later
 // transactions. A member whose log starts at a snapshot sends joiners its database instead.
-void WriteUntilSnapshot(const fs::path& data_path, BlockingStore& store) {
+void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
   const auto find_latest_snapshot = [&] {
     fs::path latest;  // The names have the term and the index, with leading zeros.
     for (const auto& entry : fs::directory_iterator(data_path / "member/snap")) {
@@ -105,12 +105,12 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingStore& store) {
     }
     return latest;
   };
-  const Time deadline = ReadClock() + kStoreTimeout;
+  const Time deadline = ReadClock() + kEtcdTimeout;
   // A snapshot counts once the log names it and has a later commit index, which follows its file.
   for (int snapshot_count = 0; snapshot_count < 3; ++snapshot_count) {
     for (const fs::path previous = find_latest_snapshot(); find_latest_snapshot() == previous;) {
       Require<Error>(ReadClock() < deadline, "etcd has saved no snapshot; nothing was changed");
-      store.RunRequest({});  // Each request is an entry of the log.
+      etcd.RunRequest({});  // Each request is an entry of the log.
     }
   }
 }
@@ -125,7 +125,7 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   const int member = FindSurvivor(state_directory, deployment);
 
   // No node may see the member alone before its log has skipped the lost numbers. The scratch
-  // directory has no credentials, so the store can reach only the isolated member.
+  // directory has no credentials, so the client can reach only the isolated member.
   const StateDirectory scratch(GetScratchPath(state_directory, member));
   fs::remove_all(scratch.GetRoot());
   ReleaseStartReserve(state_directory);
@@ -140,9 +140,9 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
   EtcdRecoveryResult result;
   try {
-    BlockingStore store(deployment, scratch, kStoreTimeout);
-    result = RewriteLog(config, store);
-    WriteUntilSnapshot(GetEtcdDataPath(scratch, member), store);
+    BlockingEtcdClient etcd(deployment, scratch, kEtcdTimeout);
+    result = RewriteLog(config, etcd);
+    WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
   } catch (const Error& error) {
     KillProcesses(pid_paths);
     throw Error(

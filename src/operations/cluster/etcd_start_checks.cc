@@ -4,14 +4,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/backoff.h"
 #include "operations/etcd/etcd_connection.h"
 #include "operations/etcd/etcd_integrity.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr Duration kFirstRetryInterval = std::chrono::milliseconds(100);
-constexpr Duration kMaxRetryInterval = std::chrono::seconds(2);
 // An attempt that ends in CorruptData has computed hashes, which delays the members' writes.
 constexpr Duration kMismatchRetryInterval = std::chrono::seconds(30);
 
@@ -29,7 +28,7 @@ void ClearSpaceAlarms(const StateDirectory& state_directory, int member) {
 
 void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_directory,
                int member) {
-  for (Duration interval = kFirstRetryInterval; !stop_token.stop_requested();) {
+  for (Duration interval = ComputeBackoff({}); !stop_token.stop_requested();) {
     std::this_thread::sleep_for(interval);
     try {
       ClearSpaceAlarms(state_directory, member);
@@ -38,7 +37,7 @@ void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_di
       spdlog::warn("{}", error.what());
       interval = kMismatchRetryInterval;
     } catch (const std::exception&) {
-      interval = std::min(2 * interval, kMaxRetryInterval);  // `status` reports absent members.
+      interval = ComputeBackoff(interval);  // `status` reports absent members.
     }
   }
 }

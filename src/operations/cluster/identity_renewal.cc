@@ -6,12 +6,11 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "operations/etcd/deployment_watcher.h"
 #include "operations/etcd/etcd_membership.h"
 
 namespace hulmesh {
 namespace {
-
-constexpr Duration kRoutePollInterval = std::chrono::seconds(1);
 
 void RenewIdentity(const StateDirectory& state_directory, int member,
                    std::vector<std::string>& certified_ips) {
@@ -30,7 +29,7 @@ void WatchRoutes(const std::stop_token& stop_token, const StateDirectory& state_
   std::unique_lock lock(mutex);
   std::condition_variable_any sleeper;
   std::string latest_error;
-  while (!sleeper.wait_for(lock, stop_token, kRoutePollInterval,
+  while (!sleeper.wait_for(lock, stop_token, DeploymentWatcher::kFileInterval,
                            [&] { return stop_token.stop_requested(); })) {
     try {
       RenewIdentity(state_directory, member, certified_ips);

@@ -27,7 +27,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSignalTimeout = 60s;
-constexpr Duration kExitTimeout = 10s;
 constexpr std::size_t kMaxStatBytes = 1024;
 constexpr std::uint64_t kExitFlags = 0x4 | 0x400;  // The kernel's PF_EXITING and PF_SIGNALED.
 constexpr std::uint64_t kSigkillMask = 1 << (SIGKILL - 1);
@@ -386,7 +385,7 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
 }
 
 void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths) {
-  const Time deadline = ReadClock() + kExitTimeout;
+  const Time deadline = ReadClock() + kSignalTimeout;
   for (const std::filesystem::path& path : pid_paths) {
     RetryUntil(deadline, [&] { return !FindProcess(path).value_or(ProcessInfo{}).is_exiting; });
   }

@@ -23,8 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kJoinTimeout = 5s;
-
 // Returns the last line of a log that contains `pattern`, unless one with `start_prefix` follows.
 std::string FindLastLine(const std::filesystem::path& path, const std::string& pattern,
                          std::string_view start_prefix = {}) {
@@ -223,7 +221,8 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
            (IsNewEtcdMember(state_directory, member) || HasEtcdData(state_directory, member)) &&
            !ReadEtcdHealth(state_directory, std::array{member}).front().IsHealthy();
   };
-  RetryUntil(ReadClock() + kJoinTimeout, [&] { return std::ranges::none_of(members, is_joining); });
+  RetryUntil(ReadClock() + kRestartGracePeriod,
+             [&] { return std::ranges::none_of(members, is_joining); });
 }
 
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,

@@ -7,14 +7,17 @@
 
 namespace hulmesh {
 
+// How long a host waits for others that start at the same time.
+inline constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
+
 struct Readiness {
   bool is_host_serving = false;  // Each node of this host serves.
   std::string deficit;           // Empty if the cluster is complete; otherwise what is missing.
   bool has_miswired_cable = false;
 };
 
-// Waits a few seconds for this host's newly started etcd members to join, if another member runs or
-// `expects_other_hosts`. Until they have joined, the cluster cannot lose another member.
+// Waits up to kRestartGracePeriod for this host's newly started etcd members to join, if another
+// member runs or `expects_other_hosts`. Until then, the cluster cannot lose another member.
 void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
                            bool expects_other_hosts);
 

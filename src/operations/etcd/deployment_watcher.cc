@@ -18,7 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr Duration kFileInterval = 500ms;
 // Keeps the polls of all hosts together near 20 a second, until the interval reaches its limit.
 constexpr Duration kPollIntervalPerHost = 50ms;
 constexpr Duration kMaxPollInterval = 5s;

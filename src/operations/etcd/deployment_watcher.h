@@ -15,6 +15,9 @@ namespace hulmesh {
 // it cannot be written, each node polls.
 class DeploymentWatcher {
  public:
+  // Between two checks of deployment.json.
+  static constexpr Duration kFileInterval = std::chrono::milliseconds(500);
+
   // The references must outlive the watcher. The process must ignore SIGPIPE. `machine`
   // tells the watchers of a host apart; on a host without nodes it is above all machines.
   DeploymentWatcher(const StateDirectory& state_directory, const ClusterConfig& config,

@@ -24,9 +24,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
-constexpr Duration kLeaderSearchInterval = 1s;
-constexpr Duration kWarningInterval = 60s;
-constexpr Duration kDistrustTime = 60s;
+constexpr Duration kQuarantineDuration = 60s;
 constexpr std::string_view kMissingRevisionError = "is a future revision";
 constexpr std::uint64_t kStatusCallId = 0;
 constexpr std::uint64_t kReportRequestId = UINT64_MAX;  // Its response is dropped.
@@ -66,8 +64,8 @@ EtcdTransactionResult UnflattenResult(std::span<const KeyValue> entries) {
   return result;
 }
 
-bool ReadsRecords(const std::optional<RecordCheck>& check, StoreStatus status) {
-  return check && (check->always_reads_records || status == StoreStatus::kConditionFailed);
+bool ReadsRecords(const std::optional<RecordCheck>& check, EtcdStatus status) {
+  return check && (check->always_reads_records || status == EtcdStatus::kConditionFailed);
 }
 
 }  // namespace
@@ -106,7 +104,7 @@ void EtcdClient::SetDeployment(Deployment deployment) {
   UpdateTimer();
 }
 
-void EtcdClient::SendRequest(const StoreRequest& request) {
+void EtcdClient::SendRequest(const EtcdRequest& request) {
   if (!request.member_hosts.empty()) fence_.SetMemberHosts(request.member_hosts);
   Transaction transaction{request.request_id};
   if (request.condition || !request.reads.empty()) {
@@ -121,13 +119,13 @@ void EtcdClient::SendRequest(const StoreRequest& request) {
     if (transaction.is_conditional) leader_monitor_.RecordWrite(ReadClock());
     StartTransaction(std::move(transaction));
   } else {
-    AddRead(std::move(transaction), StoreStatus::kApplied);
+    AddRead(std::move(transaction), EtcdStatus::kApplied);
   }
   AdvanceReads();
   UpdateTimer();
 }
 
-std::string EtcdClient::EncodeRequest(StoreRequest request,
+std::string EtcdClient::EncodeRequest(EtcdRequest request,
                                       const std::optional<RecordCheck>& record_check) const {
   if (std::optional<KeyValue>& condition = request.condition;
       condition && !condition->value.empty() && condition->value != head_without_checksum_) {
@@ -138,7 +136,7 @@ std::string EtcdClient::EncodeRequest(StoreRequest request,
   return EncodeEtcdTransaction(request, record_check);
 }
 
-std::vector<StoreResponse> EtcdClient::TakeResponses() {
+std::vector<EtcdResponse> EtcdClient::TakeResponses() {
   std::array<epoll_event, kEtcdMemberCount + 1> events{};
   const int event_count = epoll_wait(epoll_.Get(), events.data(), events.size(), 0);
   for (int event = 0; event < event_count; ++event) {
@@ -158,7 +156,7 @@ std::vector<StoreResponse> EtcdClient::TakeResponses() {
   AdvanceReads();
   if (leader_term_ < raft_term_ && !responses_.empty()) SearchForLeader();
   AdvanceReads();  // The search may have closed a connection.
-  std::vector<StoreResponse> responses = std::exchange(responses_, {});
+  std::vector<EtcdResponse> responses = std::exchange(responses_, {});
   std::erase_if(responses, [](const auto& entry) { return entry.request_id == kReportRequestId; });
   UpdateTimer();
   return responses;
@@ -283,21 +281,21 @@ void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
   try {
     VerifyChecksums(result);
   } catch (const CorruptData& error) {
-    DistrustMember(index, error.what());
+    QuarantineMember(index, error.what());
     if (read != nullptr) read->quorum.HandleChecksumError(index);
     throw;
   }
   unanswered_times_[index] = kNever;
-  if (leader_term_ == 0 && ReadClock() >= distrust_end_times_[index] &&
+  if (leader_term_ == 0 && ReadClock() >= quarantine_end_times_[index] &&
       (read == nullptr || read->quorum.CountAnsweringMembers() == 0)) {
     preferred_member_ = index;
   }
   ReadQuorum::Revision revision = transaction.revision.value_or(ReadQuorum::kLatestRevision);
   if (revision == ReadQuorum::kLatestRevision) revision = result.revision;
   if (read == nullptr) {
-    const StoreStatus status = result.response.status;
+    const EtcdStatus status = result.response.status;
     if (transaction.reads.empty() ||
-        (status == StoreStatus::kApplied && members_[index].is_verified &&
+        (status == EtcdStatus::kApplied && members_[index].is_verified &&
          !ReadsRecords(transaction.record_check, status))) {
       result.response.request_id = transaction.request_id;
       return QueueResponse(std::move(result.response));
@@ -332,7 +330,7 @@ void EtcdClient::HandleFailure(int index, const Transaction& transaction, std::s
   read.failure = reason;
 }
 
-EtcdClient::Read& EtcdClient::AddRead(Transaction transaction, StoreStatus status) {
+EtcdClient::Read& EtcdClient::AddRead(Transaction transaction, EtcdStatus status) {
   if (ReadsRecords(transaction.record_check, status))
     transaction.reads.push_back(MakeRecordRange());
   transaction.reads.push_back(
@@ -364,10 +362,10 @@ void EtcdClient::AdvanceRead(std::uint64_t read_id, Read& read) {
     }
   }
   for (int index = 0; index < kEtcdMemberCount; ++index) {
-    if (quorum.IsOutvoted(index)) DistrustMember(index, kEtcdDivergenceReason);
+    if (quorum.IsOutvoted(index)) QuarantineMember(index, kEtcdDivergenceReason);
     if (quorum.HasReturnedResult(index) &&
         read.connection_ids[index] == members_[index].connection_id) {
-      members_[index].is_verified = ReadClock() >= distrust_end_times_[index];
+      members_[index].is_verified = ReadClock() >= quarantine_end_times_[index];
     }
   }
   const bool has_ended = quorum.GetResult() || !(quorum.IsBusy() || has_read_input_);
@@ -389,18 +387,18 @@ void EtcdClient::FinishRead(const Read& read) {
   try {
     if (read.record_check) fence_.HandleResult(*read.record_check, result);
   } catch (const CorruptData& error) {
-    result.response.status = StoreStatus::kUnknown;
+    result.response.status = EtcdStatus::kUnknown;
     ReportFailure(preferred_member_, error.what());
   }
   // The write may have applied on that member alone.
-  if (read.writing_member && read.status == StoreStatus::kApplied &&
+  if (read.writing_member && read.status == EtcdStatus::kApplied &&
       !read.quorum.HasReturnedResult(*read.writing_member)) {
-    result.response.status = StoreStatus::kUnknown;
+    result.response.status = EtcdStatus::kUnknown;
   }
   QueueResponse(std::move(result.response));
 }
 
-void EtcdClient::QueueResponse(StoreResponse response) {
+void EtcdClient::QueueResponse(EtcdResponse response) {
   std::vector<KeyValue>& values = response.values;
   for (KeyValue& entry : values) {
     if (!RemoveChecksum(entry.key, entry.value) && entry.key == kHeadKey) {
@@ -411,10 +409,10 @@ void EtcdClient::QueueResponse(StoreResponse response) {
   responses_.push_back(std::move(response));
 }
 
-void EtcdClient::DistrustMember(int index, std::string_view reason) {
-  if (ReadClock() >= distrust_end_times_[index]) {
+void EtcdClient::QuarantineMember(int index, std::string_view reason) {
+  if (ReadClock() >= quarantine_end_times_[index]) {
     spdlog::warn("etcd member {}: {}; {}", index, reason, DescribeEtcdRepair(deployment_, index));
-    distrust_end_times_[index] = ReadClock() + kDistrustTime;
+    quarantine_end_times_[index] = ReadClock() + kQuarantineDuration;
     unsent_transactions_.push_back(
         {kReportRequestId, EncodeRequest(MakeCorruptMemberReport(member_ids_[index]), {})});
   }
@@ -428,7 +426,7 @@ void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
   raft_term_ = std::max(raft_term_, status.raft_term);
   // A leader that is cut off from the others claims an older term.
   if (!status.IsLeader() || status.raft_term < raft_term_) return;
-  if (ReadClock() < distrust_end_times_[index]) return;
+  if (ReadClock() < quarantine_end_times_[index]) return;
   preferred_member_ = index;
   unanswered_times_[index] = kNever;
   leader_term_ = status.raft_term;
@@ -451,8 +449,7 @@ void EtcdClient::CloseConnection(int index, std::string_view reason) {
 }
 
 void EtcdClient::ReportFailure(int index, std::string_view reason) {
-  if (ReadClock() < next_warning_time_) return;
-  next_warning_time_ = ReadClock() + kWarningInterval;
+  if (!warning_limiter_.TryAcquire(ReadClock())) return;
   spdlog::warn("etcd at {}: {}", deployment_.GetEtcdClientAddress(index).ToString(), reason);
 }
 
@@ -462,9 +459,10 @@ void EtcdClient::RotatePreferredMember() {
   leader_term_ = 0;
 }
 
+// A search is repeated only after the timeout of its probes.
 void EtcdClient::SearchForLeader() {
   if (ReadClock() < next_search_time_) return;
-  next_search_time_ = ReadClock() + kLeaderSearchInterval;
+  next_search_time_ = ReadClock() + kConnectionTimeout;
   ProbeMembers();
 }
 

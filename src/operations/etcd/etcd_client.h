@@ -9,10 +9,11 @@
 #include "control/commit/read_quorum.h"
 #include "io/file_descriptor.h"
 #include "io/state_directory.h"
+#include "io/warning_limiter.h"
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/host_fence.h"
 #include "operations/etcd/leader_monitor.h"
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 namespace hulmesh {
 
@@ -37,11 +38,11 @@ class EtcdClient {
   void SetDeployment(Deployment deployment);
   // Ends in exactly one response. HostFence extends its condition. A conditional write is repeated
   // on a new leader, so its condition may fail because it has applied.
-  void SendRequest(const StoreRequest& request);
+  void SendRequest(const EtcdRequest& request);
   // Readable while TakeResponses has work to do.
   [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return epoll_; }
   // Handles the sockets and the timeouts, and returns the new responses, if any.
-  [[nodiscard]] std::vector<StoreResponse> TakeResponses();
+  [[nodiscard]] std::vector<EtcdResponse> TakeResponses();
 
   // Returns the index of the member that gets the next request.
   [[nodiscard]] int GetPreferredMember() const { return preferred_member_; }
@@ -63,7 +64,7 @@ class EtcdClient {
     std::uint64_t request_id = 0;
     std::vector<KeyRange> ranges;
     std::optional<RecordCheck> record_check;
-    StoreStatus status = StoreStatus::kApplied;
+    EtcdStatus status = EtcdStatus::kApplied;
     std::optional<int> writing_member;  // Which has returned `status` for a write.
     ReadQuorum quorum{kEtcdMemberCount};
     std::array<std::uint64_t, kEtcdMemberCount> connection_ids{};  // Of the members' answers.
@@ -85,7 +86,7 @@ class EtcdClient {
 
   // Adds the checksums, the fence, and a last read of the head, which shows whether the member that
   // answers has taken the same branches as the others.
-  [[nodiscard]] std::string EncodeRequest(StoreRequest request,
+  [[nodiscard]] std::string EncodeRequest(EtcdRequest request,
                                           const std::optional<RecordCheck>& record_check) const;
   void StartTransaction(Transaction transaction);
   // `transaction` is empty for a status call.
@@ -96,14 +97,14 @@ class EtcdClient {
   void HandleResponses(int index);
   void HandleTransactionResult(int index, Transaction& transaction, std::string_view message);
   void HandleFailure(int index, const Transaction& transaction, std::string_view reason);
-  Read& AddRead(Transaction transaction, StoreStatus status);
+  Read& AddRead(Transaction transaction, EtcdStatus status);
   // Sends the queries of `reads_`, and queues the responses of those that have a result or failed.
   void AdvanceReads();
   void AdvanceRead(std::uint64_t read_id, Read& read);
   void FinishRead(const Read& read);
-  void QueueResponse(StoreResponse response);
+  void QueueResponse(EtcdResponse response);
   // Avoids the member, and reports it in the log and the status.
-  void DistrustMember(int index, std::string_view reason);
+  void QuarantineMember(int index, std::string_view reason);
   void HandleMemberStatus(int index, std::string_view message);
   void CloseConnection(int index, std::string_view reason);
   void ReportFailure(int index, std::string_view reason);
@@ -124,7 +125,7 @@ class EtcdClient {
   // Per member: the start of its first transaction since its latest result, or kNever.
   std::array<Time, kEtcdMemberCount> unanswered_times_{};
   // Per member: until then it is not preferred as the leader, because its data is corrupt.
-  std::array<Time, kEtcdMemberCount> distrust_end_times_{};
+  std::array<Time, kEtcdMemberCount> quarantine_end_times_{};
   std::array<std::uint64_t, kEtcdMemberCount> member_ids_{};  // etcd's, from the latest results.
   // Per member: its address in etcd's own list. During a move, that is the old member's, whereas
   // the deployment has its successor's. A failed connection switches between the two.
@@ -134,14 +135,14 @@ class EtcdClient {
   HostFence fence_;
   std::map<std::uint64_t, Read> reads_;
   bool has_read_input_ = false;  // Since the latest AdvanceReads.
-  std::vector<StoreResponse> responses_;
+  std::vector<EtcdResponse> responses_;
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_id_ = 1;  // Of a call, a connection or a Read.
   int preferred_member_ = 0;
   std::uint64_t raft_term_ = 0;    // The latest that a member has reported.
   std::uint64_t leader_term_ = 0;  // In which the preferred member is known to lead, or 0.
   Time next_search_time_{};
-  Time next_warning_time_{};
+  WarningLimiter warning_limiter_;
   EtcdLeaderMonitor leader_monitor_{[this](int index) { return IsMemberRunnable(index); }};
   std::future<void> election_request_;
 };

@@ -44,7 +44,7 @@ class MemberConnection {
   }
 
   // Passes through the Raft log, so the member has applied all earlier writes.
-  EtcdTransactionResult RunRequest(const StoreRequest& request = {}) {
+  EtcdTransactionResult RunRequest(const EtcdRequest& request = {}) {
     return DecodeEtcdTransactionResult(
         CallMethod(kEtcdTransactionMethod, EncodeEtcdTransaction(request, {})));
   }
@@ -134,7 +134,7 @@ std::string MakeCorruptMemberKey(std::string_view member_id) {
   return fmt::format("corrupt/{}", member_id);
 }
 
-StoreRequest MakeCorruptMemberReport(std::uint64_t member_id) {
+EtcdRequest MakeCorruptMemberReport(std::uint64_t member_id) {
   return {.puts = {{MakeCorruptMemberKey(std::to_string(member_id)), {}}}};
 }
 

@@ -5,7 +5,7 @@
 
 #include "io/state_directory.h"
 #include "operations/deployment/deployment.h"
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 // Finds and reports an etcd member whose database differs from those of the other two. The process
 // must ignore SIGPIPE. Design: journal/etcd-corruption.md.
@@ -19,7 +19,7 @@ inline constexpr std::string_view kEtcdDivergenceReason =
 
 // The key that marks a member as corrupt. One that rejoins has another `member_id`, in decimal.
 [[nodiscard]] std::string MakeCorruptMemberKey(std::string_view member_id);
-[[nodiscard]] StoreRequest MakeCorruptMemberReport(std::uint64_t member_id);
+[[nodiscard]] EtcdRequest MakeCorruptMemberReport(std::uint64_t member_id);
 
 // Compares the hash of the database of `member` with that of another member at one revision. If
 // they differ, it asks the third, and marks and logs the one that differs from both others. A

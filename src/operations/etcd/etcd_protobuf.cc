@@ -162,7 +162,7 @@ KeyRange MakeRecordRange() {
   return range;
 }
 
-std::string EncodeEtcdTransaction(const StoreRequest& request,
+std::string EncodeEtcdTransaction(const EtcdRequest& request,
                                   const std::optional<RecordCheck>& record_check) {
   std::string message;
   pbf_writer transaction(message);
@@ -219,8 +219,8 @@ EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
   EtcdTransactionResult result{.raft_term = ReadInteger(header, kHeaderRaftTerm),
                                .revision = ReadInteger(header, kHeaderRevision),
                                .member_id = ReadInteger(header, kHeaderMemberId)};
-  result.response.status = ReadInteger(message, kTxnSucceeded) != 0 ? StoreStatus::kApplied
-                                                                    : StoreStatus::kConditionFailed;
+  result.response.status = ReadInteger(message, kTxnSucceeded) != 0 ? EtcdStatus::kApplied
+                                                                    : EtcdStatus::kConditionFailed;
   for (const std::string_view operation : ReadStrings(message, kTxnResponses)) {
     for (const auto entry : ReadStrings(ReadString(operation, kOperationRange), kRangeEntries)) {
       const std::string_view key = ReadString(entry, kEntryKey);

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 // The messages of etcd's gRPC interface that the nodes use. The decoders throw CorruptData.
 namespace hulmesh {
@@ -27,7 +27,7 @@ struct RecordCheck {
 };
 
 struct EtcdTransactionResult {
-  StoreResponse response;  // Without `request_id`.
+  EtcdResponse response;  // Without `request_id`.
   std::uint64_t raft_term = 0;
   std::vector<KeyValue> records;  // Those that a RecordCheck has read.
   std::int64_t record_version = 0;
@@ -56,7 +56,7 @@ struct EtcdMemberStatus {
 // The keys that a RecordCheck reads.
 [[nodiscard]] KeyRange MakeRecordRange();
 
-[[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request,
+[[nodiscard]] std::string EncodeEtcdTransaction(const EtcdRequest& request,
                                                 const std::optional<RecordCheck>& record_check);
 // A transaction that reads the values at `revision`, or the latest if that is 0.
 [[nodiscard]] std::string EncodeEtcdRead(const std::vector<KeyRange>& reads,

@@ -49,8 +49,8 @@ std::optional<RecordCheck> HostFence::GetRecordCheck() const {
 }
 
 void HostFence::HandleResult(const RecordCheck& check, EtcdTransactionResult& result) {
-  StoreResponse& response = result.response;
-  const bool has_failed = response.status == StoreStatus::kConditionFailed;
+  EtcdResponse& response = result.response;
+  const bool has_failed = response.status == EtcdStatus::kConditionFailed;
   if (!has_failed && !check.always_reads_records) return;
   recorded_hosts_ = ParseHostRecords(result.records, static_cast<int>(host_names_.size()));
   record_version_ = result.record_version;
@@ -58,7 +58,7 @@ void HostFence::HandleResult(const RecordCheck& check, EtcdTransactionResult& re
   if (!has_failed) return;
   response.replaced_hosts = replaced_hosts_;
   if (replaced_hosts_.empty() && check.version != record_version_)
-    response.status = StoreStatus::kUnknown;
+    response.status = EtcdStatus::kUnknown;
 }
 
 void HostFence::UpdateReplacedHosts() {

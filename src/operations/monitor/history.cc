@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "operations/etcd/blocking_store.h"
+#include "operations/etcd/blocking_etcd_client.h"
 #include "operations/monitor/step_limit.h"
 
 namespace hulmesh {
@@ -20,8 +20,8 @@ std::vector<Record> ReadRecords(const std::filesystem::path& path, const History
                                     const) {
   const StateDirectory state_directory(path);
   const ClusterConfig config = LoadClusterConfig(state_directory);
-  BlockingStore store(LoadDeployment(state_directory), state_directory, timeout);
-  const HistoryReader reader(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+  BlockingEtcdClient etcd(LoadDeployment(state_directory), state_directory, timeout);
+  const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   return (reader.*list)(filter);
 }
 

@@ -9,8 +9,8 @@
 #include "base/machine_set.h"
 #include "base/range_set.h"
 #include "protocol/checkpoint.h"
+#include "protocol/etcd_messages.h"
 #include "protocol/outcome.h"
-#include "protocol/store_messages.h"
 
 // Reads the files and etcd values of format version 1. Decoding throws CorruptData.
 namespace hulmesh::format1 {

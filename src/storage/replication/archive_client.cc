@@ -2,21 +2,18 @@
 
 #include <utility>
 
+#include "base/backoff.h"
+
 namespace hulmesh {
-namespace {
-
-constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
-
-}  // namespace
 
 void ArchiveClient::ReadRanges(std::vector<KeyRange> ranges, Handler handler) {
   reads_.push_back({{.reads = std::move(ranges)}, std::move(handler)});
 }
 
-void ArchiveClient::HandleResponse(const StoreResponse& response) {
+void ArchiveClient::HandleResponse(const EtcdResponse& response) {
   if (!is_awaiting_response_ || response.request_id != request_id_) return;
   is_awaiting_response_ = false;
-  if (response.status == StoreStatus::kUnknown) return;
+  if (response.status == EtcdStatus::kUnknown) return;
   retry_time_ = {};
   const Handler handler = std::move(reads_.front().handler);
   reads_.pop_front();
@@ -26,9 +23,9 @@ void ArchiveClient::HandleResponse(const StoreResponse& response) {
 void ArchiveClient::Poll(Time now) {
   if (now < GetNextDeadline()) return;
   is_awaiting_response_ = true;
-  retry_time_ = now + kRetryInterval;
+  retry_time_ = now + kMaxRetryDelay;
   reads_.front().request.request_id = ++request_id_;
-  environment_.SendStoreRequest(reads_.front().request);
+  environment_.SendEtcdRequest(reads_.front().request);
 }
 
 Time ArchiveClient::GetNextDeadline() const {

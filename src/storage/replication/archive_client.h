@@ -15,13 +15,13 @@ class ArchiveClient {
   explicit ArchiveClient(StorageEnvironment& environment) : environment_(environment) {}
 
   void ReadRanges(std::vector<KeyRange> ranges, Handler handler);
-  void HandleResponse(const StoreResponse& response);
+  void HandleResponse(const EtcdResponse& response);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   struct Read {
-    StoreRequest request;
+    EtcdRequest request;
     Handler handler;
   };
 

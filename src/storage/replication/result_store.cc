@@ -120,7 +120,7 @@ class ReplicatedResultStore final : public ResultStore {
       HandleMessage(sender, Encode(BackupRow::kType, BackupRow{block.id, block.row_count, row}));
   }
 
-  void HandleArchiveResponse(const StoreResponse& response) override {
+  void HandleArchiveResponse(const EtcdResponse& response) override {
     archive_.HandleResponse(response);
     ActivateEpoch();
   }

@@ -44,7 +44,7 @@ class ResultStore : public ResultWriter {
   // Has the copies of `call` and of its job's earlier calls synced as soon as they are sealed.
   virtual void RequestSync(const CallId& call) = 0;
   virtual void HandleMessage(MachineId sender, ByteView message) = 0;
-  virtual void HandleArchiveResponse(const StoreResponse& response) = 0;
+  virtual void HandleArchiveResponse(const EtcdResponse& response) = 0;
   // Both are as in Node. A request needs no epoch.
   virtual void HandleDirectRequest(std::uint64_t request_id, ByteView message) = 0;
   virtual void HandleDirectResponse(std::uint64_t request_id, ByteView message) = 0;

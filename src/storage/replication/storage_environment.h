@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 #include "storage/replication/storage_messages.h"
 
 namespace hulmesh {
@@ -44,7 +44,7 @@ class StorageEnvironment {
   // Returns the output that waits in this process for the client to read it.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId connection) const = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
-  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  virtual void SendEtcdRequest(const EtcdRequest& request) = 0;
   // As Router::SortBackupHolders.
   virtual void SortBackupHolders(int layer, std::span<MachineId> candidates) = 0;
   virtual void LogWarning(const std::string& message) = 0;

@@ -5,13 +5,12 @@
 #include <vector>
 
 #include "control/registry/registry.h"
+#include "protocol/limits.h"
 #include "storage/replication/storage_environment.h"
 #include "storage/replication/storage_messages.h"
 
 namespace hulmesh {
 
-// Receipts and counts that change within this time share a message.
-inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(100);
 // The first timeout of a window's read, and the wait before a repair or a removal is repeated. A
 // client tries another node after twice as long without a row.
 inline constexpr Duration kTransferTimeout = std::chrono::seconds(1);

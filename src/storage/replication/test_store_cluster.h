@@ -91,8 +91,8 @@ class TestStoreCluster {
     [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId /*connection*/) const override {
       return is_client_paused ? client_bytes.size() : 0;
     }
-    void SendStoreRequest(const StoreRequest& request) override {
-      StoreResponse response{request.request_id, StoreStatus::kApplied};
+    void SendEtcdRequest(const EtcdRequest& request) override {
+      EtcdResponse response{request.request_id, EtcdStatus::kApplied};
       for (const KeyRange& range : request.reads) {
         for (const auto& [key, value] : cluster_.etcd) {
           if (range.end.empty() ? key == range.begin : key >= range.begin && key < range.end) {

@@ -1,18 +1,13 @@
 #include "tools/bench/measurement_exchange.h"
 
 #include <map>
-#include <thread>
 
 #include "io/clock.h"
 #include "io/files.h"
+#include "io/retry.h"
 #include "operations/cluster/remote_probe.h"
 
 namespace hulmesh {
-namespace {
-
-constexpr Duration kPollInterval = std::chrono::milliseconds(50);
-
-}  // namespace
 
 void PublishMeasurements(const StateDirectory& state_directory, StepId first_step,
                          const BatchMeasurements& batch) {
@@ -31,7 +26,8 @@ MachineSet CollectMeasurements(const StateDirectory& state_directory, StepId fir
   const MachineSet local_machines(ListLocalMachines(state_directory));
   MachineSet missing_machines = MachineSet::MakeFull(config.GetMachineCount()) - local_machines;
   MachineSet candidates = missing_machines;
-  for (const Time deadline = ReadClock() + timeout; !candidates.IsEmpty();) {
+  if (candidates.IsEmpty()) return missing_machines;
+  RetryUntil(kNever, [&, deadline = ReadClock() + timeout] {
     std::map<int, MachineId> host_machines;
     for (const MachineSet& machines : {candidates - lost_ranks, candidates}) {
       for (const MachineId machine : machines.ToVector()) {
@@ -55,8 +51,8 @@ MachineSet CollectMeasurements(const StateDirectory& state_directory, StepId fir
       }
     }
     candidates = candidates & missing_machines;
-    if (!candidates.IsEmpty()) std::this_thread::sleep_for(kPollInterval);
-  }
+    return candidates.IsEmpty();
+  });
   return missing_machines;
 }
 

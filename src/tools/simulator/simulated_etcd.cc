@@ -15,7 +15,7 @@ constexpr Duration kMaxLateApplyDelay = 8s;
 
 }  // namespace
 
-void SimulatedEtcd::SendRequest(MachineId machine, const StoreRequest& request,
+void SimulatedEtcd::SendRequest(MachineId machine, const EtcdRequest& request,
                                 ResponseHandler handle_response) {
   const auto draw_latency = [this] {
     return latency_ * 2 / 5 + scheduler_.DrawDuration(latency_ / 5);
@@ -29,16 +29,16 @@ void SimulatedEtcd::SendRequest(MachineId machine, const StoreRequest& request,
   }
   scheduler_.ScheduleAfter(
       scheduler_.DrawLogUniform(kMinFailureDelay, kMaxAttemptTime),
-      std::bind_front(std::move(handle_response), StoreResponse{.request_id = request.request_id}));
+      std::bind_front(std::move(handle_response), EtcdResponse{.request_id = request.request_id}));
   if (scheduler_.DrawBool(disconnected_machines.Contains(machine) ? 0.1 : 0.6)) {
     scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(kMinFailureDelay, kMaxLateApplyDelay),
                              [this, request] { ApplyRequest(request); });
   }
 }
 
-StoreResponse SimulatedEtcd::ApplyRequest(const StoreRequest& request) {
-  StoreResponse response = store_.ApplyRequest(request);
-  if (response.status == StoreStatus::kApplied) {
+EtcdResponse SimulatedEtcd::ApplyRequest(const EtcdRequest& request) {
+  EtcdResponse response = store_.ApplyRequest(request);
+  if (response.status == EtcdStatus::kApplied) {
     const LogBatch batch = FindProposedBatch(request).value_or(LogBatch());
     for (const LogEntry& entry : batch.entries) {
       if (scheduler_.IsTracing()) scheduler_.Trace("etcd records {}", DescribeEntry(entry));

@@ -13,13 +13,13 @@ namespace hulmesh {
 // applied, will apply seconds later, or never applies.
 class SimulatedEtcd {
  public:
-  using ResponseHandler = std::function<void(const StoreResponse&)>;
+  using ResponseHandler = std::function<void(const EtcdResponse&)>;
 
   SimulatedEtcd(Scheduler& scheduler, Duration latency)
       : scheduler_(scheduler), latency_(latency) {}
 
   // Calls `handle_response` exactly once, later.
-  void SendRequest(MachineId machine, const StoreRequest& request, ResponseHandler handle_response);
+  void SendRequest(MachineId machine, const EtcdRequest& request, ResponseHandler handle_response);
 
   // Faults.
   double unknown_probability = 0;
@@ -30,7 +30,7 @@ class SimulatedEtcd {
   std::function<void(const LogEntry&)> on_entry;
 
  private:
-  StoreResponse ApplyRequest(const StoreRequest& request);
+  EtcdResponse ApplyRequest(const EtcdRequest& request);
 
   Scheduler& scheduler_;
   const Duration latency_;  // The mean time of a request.

@@ -193,12 +193,12 @@ void SimulatedProcess::ResetLink(Port port) {
                                         std::exchange(links_[port].session, 0));
 }
 
-void SimulatedProcess::SendStoreRequest(const StoreRequest& request) {
+void SimulatedProcess::SendEtcdRequest(const EtcdRequest& request) {
   cluster_.GetEtcd().SendRequest(machine_, request,
-                                 [weak = weak_from_this(), this](const StoreResponse& response) {
+                                 [weak = weak_from_this(), this](const EtcdResponse& response) {
                                    if (weak.expired()) return;
                                    DeliverInput(scheduler_.GetTime(), [this, response] {
-                                     node_.HandleStoreResponse(response, scheduler_.GetTime());
+                                     node_.HandleEtcdResponse(response, scheduler_.GetTime());
                                    });
                                  });
   const LogBatch batch = FindProposedBatch(request).value_or(LogBatch());

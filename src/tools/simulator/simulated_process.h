@@ -78,7 +78,7 @@ class SimulatedProcess final : public NodeEnvironment,
   void SendToClient(ConnectionId client, ByteView bytes, ByteView row) override;
   void CloseClient(ConnectionId client) override;
   void ResetLink(Port port) override;
-  void SendStoreRequest(const StoreRequest& request) override;
+  void SendEtcdRequest(const EtcdRequest& request) override;
   void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                          ByteView message) override;
   void SendDirectResponse(std::uint64_t request_id, ByteView message) override;

@@ -3,21 +3,21 @@
 #include <map>
 #include <string>
 
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 namespace hulmesh {
 
 // For tests and the simulator: a map that executes transactions as etcd does.
 struct KeyValueStore {
-  StoreResponse ApplyRequest(const StoreRequest& request) {
-    StoreResponse response{.request_id = request.request_id, .status = StoreStatus::kApplied};
+  EtcdResponse ApplyRequest(const EtcdRequest& request) {
+    EtcdResponse response{.request_id = request.request_id, .status = EtcdStatus::kApplied};
     if (request.condition) {
       const auto found = values.find(request.condition->key);
       if ((found == values.end() ? Bytes{} : found->second) != request.condition->value) {
-        response.status = StoreStatus::kConditionFailed;
+        response.status = EtcdStatus::kConditionFailed;
       }
     }
-    if (response.status == StoreStatus::kApplied) {
+    if (response.status == EtcdStatus::kApplied) {
       for (const KeyValue& put : request.puts) values[put.key] = put.value;
       for (const KeyRange& range : request.deletions) {
         const auto [begin, end] = FindRange(range);

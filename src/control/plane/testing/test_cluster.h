@@ -29,7 +29,7 @@ class TestCluster {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(1);
 
-  struct Machine final : TransportListener, ControlHost {
+  struct Machine final : TransportListener, ControlEnvironment {
     Machine(TestCluster& owner, MachineId id)
         : cluster(owner),
           state(cluster.config, id, MixBits(++cluster.last_id)),
@@ -64,7 +64,7 @@ class TestCluster {
     void SendToClient(ConnectionId /*connection*/, ByteView messages) override {
       replies.emplace_back(messages.begin(), messages.end());
     }
-    void SendStoreRequest(const StoreRequest& request) override { requests.push_back(request); }
+    void SendEtcdRequest(const EtcdRequest& request) override { requests.push_back(request); }
     [[nodiscard]] UnixMilliseconds GetUnixTime() const override {
       return (cluster.now + cluster.wall_clock_offset) / kTick;
     }
@@ -76,7 +76,7 @@ class TestCluster {
     Transport transport;
     ControlPlane control;
     LocalFacts facts{.has_available_worker = true, .durable_position = UINT64_MAX};
-    std::vector<StoreRequest> requests;
+    std::vector<EtcdRequest> requests;
     std::vector<StepId> applied_steps;
     std::vector<Bytes> replies;
   };
@@ -223,18 +223,18 @@ class TestCluster {
   }
 
   void AnswerRequests(Machine& machine) {
-    for (const StoreRequest& request : std::exchange(machine.requests, {})) {
+    for (const EtcdRequest& request : std::exchange(machine.requests, {})) {
       store_clients.Insert(machine.state.machine);
       if (!is_store_reachable || machines_without_store.Contains(machine.state.machine)) continue;
       write_count += request.puts.empty() ? 0 : 1;
       for (const KeyValue& put : request.puts) {
         largest_put_bytes = std::max(largest_put_bytes, put.value.size());
       }
-      const StoreResponse response = store.ApplyRequest(request);
+      const EtcdResponse response = store.ApplyRequest(request);
       if (lost_response_count > 0) {
         --lost_response_count;
       } else {
-        machine.control.HandleStoreResponse(response);
+        machine.control.HandleEtcdResponse(response);
       }
     }
   }

@@ -10,7 +10,7 @@ namespace hulmesh {
 
 // Runs a root's Rebalancer and all machines' DemandRecorders without a network. Searches and
 // changes of the placement end before the next step.
-class RebalancerDriver final : private DemandSource, private RebalancerHost {
+class RebalancerDriver final : private DemandSource, private RebalancerEnvironment {
  public:
   // `config` must outlive the driver.
   explicit RebalancerDriver(const ClusterConfig& config) : state_(config, 0, 1) {

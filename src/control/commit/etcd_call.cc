@@ -1,4 +1,4 @@
-#include "control/commit/store_call.h"
+#include "control/commit/etcd_call.h"
 
 namespace hulmesh {
 namespace {
@@ -8,7 +8,7 @@ constexpr Duration kRetryIntervalPerByte = std::chrono::nanoseconds(200);
 
 }  // namespace
 
-void StoreCall::Start(StoreRequest request, Time now) {
+void EtcdCall::Start(EtcdRequest request, Time now) {
   request_ = std::move(request);
   first_attempt_id_ = next_request_id_;
   start_time_ = now;
@@ -16,16 +16,16 @@ void StoreCall::Start(StoreRequest request, Time now) {
   Poll(now);
 }
 
-bool StoreCall::AcceptResponse(const StoreResponse& response) {
+bool EtcdCall::AcceptResponse(const EtcdResponse& response) {
   if (!request_ || response.request_id < first_attempt_id_ ||
-      response.request_id >= next_request_id_ || response.status == StoreStatus::kUnknown) {
+      response.request_id >= next_request_id_ || response.status == EtcdStatus::kUnknown) {
     return false;
   }
   request_.reset();
   return true;
 }
 
-void StoreCall::Poll(Time now) {
+void EtcdCall::Poll(Time now) {
   if (!request_ || now < retry_time_) return;
   retry_time_ = now + kRetryInterval;
   for (const KeyValue& put : request_->puts) {

@@ -1,4 +1,4 @@
-#include "operations/etcd/blocking_store.h"
+#include "operations/etcd/blocking_etcd_client.h"
 
 #include "hulmesh/types.h"
 #include "io/clock.h"
@@ -6,20 +6,20 @@
 
 namespace hulmesh {
 
-BlockingStore::BlockingStore(const Deployment& deployment, const StateDirectory& state_directory,
-                             Duration timeout)
+BlockingEtcdClient::BlockingEtcdClient(const Deployment& deployment,
+                                       const StateDirectory& state_directory, Duration timeout)
     : client_(deployment, state_directory),
-      call_([this](const StoreRequest& request) { client_.SendRequest(request); }, 1),
+      call_([this](const EtcdRequest& request) { client_.SendRequest(request); }, 1),
       timeout_(timeout) {}
 
-StoreResponse BlockingStore::RunRequest(const StoreRequest& request) {
+EtcdResponse BlockingEtcdClient::RunRequest(const EtcdRequest& request) {
   call_.Start(request, ReadClock());
   const Time deadline = ReadClock() + timeout_;
   PollSet poll_set;
   poll_set.Add(client_.GetEventDescriptor());
   while (ReadClock() < deadline) {
     poll_set.WaitUntil(std::min(deadline, call_.GetNextDeadline()));
-    for (StoreResponse& response : client_.TakeResponses()) {
+    for (EtcdResponse& response : client_.TakeResponses()) {
       if (call_.AcceptResponse(response)) return std::move(response);
     }
     call_.Poll(ReadClock());

@@ -3,28 +3,28 @@
 #include <functional>
 #include <optional>
 
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 namespace hulmesh {
 
-using StoreSender = std::function<void(const StoreRequest&)>;
+using EtcdSender = std::function<void(const EtcdRequest&)>;
 
 // Repeats one etcd transaction until etcd gives a definite answer.
-class StoreCall {
+class EtcdCall {
  public:
   static constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
   // After this time a caller may give up. It outlasts an election of etcd's leader.
   static constexpr Duration kTimeout = std::chrono::seconds(3);
 
   // The request ids ascend from `first_request_id`; each instance needs a range of its own.
-  StoreCall(StoreSender send_request, std::uint64_t first_request_id)
+  EtcdCall(EtcdSender send_request, std::uint64_t first_request_id)
       : send_request_(std::move(send_request)), next_request_id_(first_request_id) {}
 
-  void Start(StoreRequest request, Time now);
+  void Start(EtcdRequest request, Time now);
   // Forgets the transaction, which may still apply.
   void Abandon() { request_.reset(); }
   // Returns true, and ends the call, if `response` is a definite answer to any of its attempts.
-  [[nodiscard]] bool AcceptResponse(const StoreResponse& response);
+  [[nodiscard]] bool AcceptResponse(const EtcdResponse& response);
   void Poll(Time now);
 
   [[nodiscard]] bool IsBusy() const { return request_.has_value(); }
@@ -32,8 +32,8 @@ class StoreCall {
   [[nodiscard]] Time GetNextDeadline() const { return request_ ? retry_time_ : kNever; }
 
  private:
-  StoreSender send_request_;
-  std::optional<StoreRequest> request_;
+  EtcdSender send_request_;
+  std::optional<EtcdRequest> request_;
   std::uint64_t next_request_id_;
   std::uint64_t first_attempt_id_ = 0;
   Time start_time_{};

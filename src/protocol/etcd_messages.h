@@ -22,7 +22,7 @@ struct KeyRange {
 };
 
 // One linearizable transaction.
-struct StoreRequest {
+struct EtcdRequest {
   std::uint64_t request_id = 0;
   // If set, the writes apply only if this key has this value. An empty value means an absent key.
   std::optional<KeyValue> condition;
@@ -34,15 +34,15 @@ struct StoreRequest {
   std::vector<HostAddress> member_hosts;
 };
 
-enum class StoreStatus : std::uint8_t {
+enum class EtcdStatus : std::uint8_t {
   kApplied,
   kConditionFailed,
   kUnknown,  // Timeout or error. The transaction may have applied, or may still apply later.
 };
 
-struct StoreResponse {
+struct EtcdResponse {
   std::uint64_t request_id = 0;
-  StoreStatus status = StoreStatus::kUnknown;
+  EtcdStatus status = EtcdStatus::kUnknown;
   std::vector<KeyValue> values;  // The results of the reads, in order and ascending by key.
   std::vector<HostAddress> replaced_hosts;  // Those that have made the condition fail.
 };

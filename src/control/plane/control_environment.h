@@ -10,7 +10,7 @@
 #include "control/registry/registry.h"
 #include "protocol/checkpoint.h"
 #include "protocol/cluster_status.h"
-#include "protocol/store_messages.h"
+#include "protocol/etcd_messages.h"
 
 namespace hulmesh {
 
@@ -35,9 +35,9 @@ struct LocalFacts {
 };
 
 // What the control plane needs from its node. A method may call only ControlPlane::FindOutcome.
-class ControlHost {
+class ControlEnvironment {
  public:
-  virtual ~ControlHost() = default;
+  virtual ~ControlEnvironment() = default;
 
   // The current epoch is about to end.
   virtual void HandleEpochEnd() = 0;
@@ -66,7 +66,7 @@ class ControlHost {
   virtual void SaveCheckpoint(const Checkpoint& checkpoint) = 0;
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // The request ids are below 2^63.
-  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  virtual void SendEtcdRequest(const EtcdRequest& request) = 0;
   [[nodiscard]] virtual UnixMilliseconds GetUnixTime() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
