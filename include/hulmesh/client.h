@@ -20,8 +20,9 @@ class ClientCore;
 class ClientStep;
 }  // namespace internal
 
-// On links and in the workers' queues, the tokens of kHigh jobs overtake those of kNormal jobs.
-// Jobs of one class take turns.
+// On links and in the workers' queues, a kHigh job gets 15 times the share of a kNormal one. Jobs
+// of one class take turns, and a light job goes first anyway, so kHigh is only for a job that needs
+// more than an equal share. Measurements: journal/job-isolation.md.
 enum class Priority : std::uint8_t { kNormal, kHigh };
 
 struct ClientOptions {
@@ -69,6 +70,8 @@ struct ClientOptions {
   // If false, no result is stored and no step is committed: a step ends when its rows have arrived,
   // and has kNoStep. Once its first step has begun, the job goes on without etcd and the root. A
   // timeout or a cancellation throws StepFailed. It excludes peers, Dispatch and GetOutcome.
+  // That saves a sync and a commit for each wait, but a crash loses the results. Clear it if the
+  // caller repeats a failed step and fetches none. Measurements: journal/non-durable-jobs.md.
   bool is_durable = true;
   Priority priority = Priority::kNormal;
 };
