@@ -2,7 +2,7 @@
 
 ## Found by
 
-A developer, from the limits of the fix of OP59.
+Reading the limits of the fix of OP59.
 
 ## Symptom
 

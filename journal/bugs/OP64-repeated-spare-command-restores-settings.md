@@ -2,7 +2,7 @@
 
 ## Found by
 
-A developer, while fixing OP63; reproduced on real processes.
+Work on the fix of OP63; reproduced on real processes.
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A developer, reading the fix of OP75; reproduced on real processes.
+Reading the fix of OP75; reproduced on real processes.
 
 ## Symptom
 
