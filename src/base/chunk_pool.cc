@@ -8,13 +8,50 @@
 #include <new>
 
 #include "base/check.h"
-#include "base/huge_pages.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kRegionBytes = kHugePageBytes;
+constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
 constexpr std::size_t kFirstContiguousBytes = kRegionBytes / 4;
+
+std::uint8_t* MapRegion() {
+  // Twice the size contains an aligned region. The rest would count against RLIMIT_AS.
+  void* const address =
+      mmap(nullptr, 2 * kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  const std::size_t offset = (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
+  std::uint8_t* const bytes = static_cast<std::uint8_t*>(address) + offset;
+  if (offset > 0) munmap(address, offset);
+  munmap(bytes + kRegionBytes, kRegionBytes - offset);
+  return bytes;
+}
+
+// The reserved regions that no pool has.
+class RegionReserve {
+ public:
+  // It outlives the static pools.
+  static RegionReserve& GetInstance() {
+    static auto& reserve = *new RegionReserve;
+    return reserve;
+  }
+
+  void AddRegion(std::uint8_t* region) {
+    const std::lock_guard lock(mutex_);
+    regions_.push_back(region);
+  }
+  // Returns nullptr if there is none.
+  std::uint8_t* TakeRegion() {
+    const std::lock_guard lock(mutex_);
+    std::uint8_t* const region = regions_.empty() ? nullptr : regions_.back();
+    if (region != nullptr) regions_.pop_back();
+    return region;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::uint8_t*> regions_;
+};
 
 // These calls affect only speed, so a refusal is ignored.
 void KeepStartOfHugePage(std::uint8_t* region) {
@@ -57,20 +94,16 @@ class ChunkPool::Region {
   [[nodiscard]] bool IsMapped() const { return mapping_ != nullptr; }
 
   void Map(ChunkPool& pool, std::uint32_t first_index) {
-    // Twice the size contains an aligned region. The rest would count against RLIMIT_AS.
-    void* const address =
-        mmap(nullptr, 2 * kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) throw std::bad_alloc();
-    const std::size_t offset = (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
-    std::uint8_t* const bytes = static_cast<std::uint8_t*>(address) + offset;
-    if (offset > 0) munmap(address, offset);
-    munmap(bytes + kRegionBytes, kRegionBytes - offset);
-    mapping_.reset(bytes);
     const bool is_contiguous = pool.page_size_ == PageSize::kContiguous;
-    is_huge_ = is_contiguous || PrefersHugePages() ||
-               (pool.page_size_ == PageSize::kHuge && first_index == 0);
-    if (is_huge_) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     is_permanent_ = is_contiguous && first_index == 0;
+    std::uint8_t* bytes = is_permanent_ ? nullptr : RegionReserve::GetInstance().TakeRegion();
+    const bool is_reserved = bytes != nullptr;
+    if (!is_reserved) bytes = MapRegion();
+    mapping_ = {bytes, Unmapper{is_reserved}};
+    is_huge_ = is_reserved || is_contiguous || PrefersHugePages() ||
+               pool.page_size_ == PageSize::kAllHuge ||
+               (pool.page_size_ == PageSize::kHuge && first_index == 0);
+    if (is_huge_ && !is_reserved) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     if (is_permanent_) KeepStartOfHugePage(bytes);
     ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
     for (std::uint32_t index = 0; index < pool.region_chunk_count_; ++index) {
@@ -100,8 +133,10 @@ class ChunkPool::Region {
   struct Unmapper {
     void operator()(std::uint8_t* mapping) const {
       ASAN_UNPOISON_MEMORY_REGION(mapping, kRegionBytes);
+      if (is_reserved) return RegionReserve::GetInstance().AddRegion(mapping);
       munmap(mapping, kRegionBytes);
     }
+    bool is_reserved;
   };
 
   std::unique_ptr<std::uint8_t, Unmapper> mapping_;
@@ -144,6 +179,15 @@ ChunkReference ChunkPool::AllocateChunk() {
   Chunk& chunk = region.UseChunk(offset);
   ASAN_UNPOISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
   return ChunkReference(&chunk);
+}
+
+void ChunkPool::ReserveMemory(std::size_t byte_count, const std::stop_token& stop_token) {
+  for (; byte_count >= kRegionBytes && !stop_token.stop_requested(); byte_count -= kRegionBytes) {
+    std::uint8_t* const region = MapRegion();
+    madvise(region, kRegionBytes, MADV_HUGEPAGE);
+    std::fill_n(region, kRegionBytes, 1);  // The kernel may reclaim pages of zeros.
+    RegionReserve::GetInstance().AddRegion(region);
+  }
 }
 
 void ChunkPool::PreferHugePagesOnThisThread() { PrefersHugePages() = AllowsHugePages(); }

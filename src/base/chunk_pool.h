@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <utility>
 #include <vector>
 
@@ -56,6 +57,7 @@ class ChunkPool {
     // Only for the first region: the others hold backlogs, and the first touch of a huge page would
     // lengthen them.
     kHuge,
+    kAllHuge,
     // For direct I/O, which is faster from physically contiguous memory: all regions are huge
     // pages, of which the first keeps only a quarter and stays mapped (journal/disk-bandwidth.md).
     kContiguous,
@@ -71,6 +73,9 @@ class ChunkPool {
   [[nodiscard]] std::size_t GetMappedBytes() const;
   [[nodiscard]] ChunkReference AllocateChunk();
 
+  // Faults in the whole regions of `byte_count`, and keeps them for good. All pools of the process
+  // use those before they map others. Thread-safe. Measurements: journal/first-step.md.
+  static void ReserveMemory(std::size_t byte_count, const std::stop_token& stop_token = {});
   // Makes all regions that this thread maps from now on huge pages. That suits a thread that moves
   // megabytes in each step, since it saves 511 of 512 page faults.
   static void PreferHugePagesOnThisThread();

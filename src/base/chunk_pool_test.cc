@@ -31,6 +31,25 @@ TEST(ChunkPoolTest, ContiguousPoolUsesAQuarterOfItsFirstRegionAndKeepsIt) {
   EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
 }
 
+TEST(ChunkPoolDeathTest, ReservedRegionHasOnePoolAtATimeAndStaysMapped) {
+  const auto use_reserve = [] {
+    ChunkPool::ReserveMemory(kRegionBytes);
+    ChunkPool first_pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+    ChunkPool second_pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+    const auto exchange_byte = [](ChunkPool& pool, std::uint8_t value) {
+      return std::exchange(pool.AllocateChunk()->bytes[0], value);
+    };
+    exchange_byte(first_pool, 7);
+    const bool is_exclusive = exchange_byte(second_pool, 8) == 0;
+    ChunkPool::ReleaseUnusedMemory();
+    ChunkPool::ReleaseUnusedMemory();
+    // A new mapping would have zeros.
+    std::_Exit(is_exclusive ? exchange_byte(second_pool, 0) : 1);
+  };
+  // The reserve would outlast this test.
+  EXPECT_EXIT(use_reserve(), testing::ExitedWithCode(7), "");
+}
+
 TEST(ChunkPoolTest, ReleasesTheUnusedEndOfARegion) {
   ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
   std::vector<ChunkReference> chunks(3);

@@ -4,11 +4,34 @@
 
 #include <set>
 
+#include "io/memory_usage.h"
 #include "io/splice_sender.h"
 #include "net/link/heartbeat_channel.h"
 #include "runtime/memory_trimmer.h"
 
 namespace hulmesh {
+namespace {
+
+// Spares the first step, and the first one after a pause, its page faults. The data threads of a
+// host take at most a sixteenth of its available memory. Measurements: journal/first-step.md.
+void ReservePoolMemory(const std::stop_token& stop_token, const ClusterConfig& config,
+                       MachineId machine) {
+  constexpr std::size_t kReservedRowCount = 2048;
+  const std::size_t node_count =
+      config.host_indexes.empty()
+          ? config.GetMachineCount()
+          : std::ranges::count(config.host_indexes, config.host_indexes[machine]);
+  try {
+    ChunkPool::ReserveMemory(
+        std::min(kReservedRowCount * config.GetResultRowBytes(),
+                 MeasureAvailableMemory() / 16 / node_count / config.data_thread_count),
+        stop_token);
+  } catch (const std::bad_alloc&) {
+    // The reserve affects only speed.
+  }
+}
+
+}  // namespace
 
 DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard_index, Node& node,
                        const LinkSet& node_links, ClientServer& clients, PollingPolicy& polling,
@@ -23,6 +46,7 @@ DataThread::DataThread(const ClusterConfig& config, MachineId machine, int shard
       polling_(polling),
       contention_(contention),
       poller_(std::move(poller)),
+      reserve_thread_(ReservePoolMemory, std::cref(config), machine),
       thread_(std::bind_front(&DataThread::Run, this)) {}
 
 DataThread::~DataThread() {

@@ -62,6 +62,7 @@ class DataThread {
   Time send_time_{};            // Of the latest input.
   std::exception_ptr failure_;  // Written once, before `has_failed_`.
   std::atomic<bool> has_failed_ = false;
+  std::jthread reserve_thread_;
   std::jthread thread_;  // Last, because it uses the other members.
 };
 

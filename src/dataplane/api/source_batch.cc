@@ -1,7 +1,7 @@
 #include "dataplane/api/source_batch.h"
 
 #include "base/backlog_copy.h"
-#include "base/huge_pages.h"
+#include "base/chunk_pool.h"
 #include "base/text.h"
 #include "protocol/limits.h"
 
@@ -10,6 +10,9 @@ namespace {
 
 // A row arrives about this many times faster than its token is exchanged.
 constexpr std::size_t kMaxRowsPerFirstRow = 12;
+constexpr std::size_t kChunkBytes = 512 << 10;
+// A smaller batch would leave much of a huge page unused.
+constexpr std::size_t kMinPooledBytes = 4 << 20;
 
 // Returns an empty string for a valid `submit`.
 std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
@@ -64,8 +67,14 @@ std::optional<Failure> SourceBatch::AllocateRows() {
       submit_.token_count * (row_bytes_ + result_bytes_), "its batch and the results");
   if (failure) return failure;
   const std::size_t size = submit_.token_count * row_bytes_;
-  rows_ = std::make_unique_for_overwrite<std::uint8_t[]>(size);
-  AdviseHugePages({rows_.get(), size});
+  if (size < kMinPooledBytes) {
+    chunks_.push_back(std::make_shared_for_overwrite<std::uint8_t[]>(size));
+    return std::nullopt;
+  }
+  static SharedChunkPool pool(kChunkBytes, ChunkPool::PageSize::kAllHuge);
+  chunk_row_count_ = kChunkBytes / row_bytes_;
+  while (chunks_.size() * chunk_row_count_ < submit_.token_count)
+    chunks_.push_back(pool.AllocateChunk());
   return std::nullopt;
 }
 
@@ -87,8 +96,14 @@ std::optional<Failure> SourceBatch::AppendRows(ByteView rows) {
   Require<CorruptData>(rows.size() % row_bytes_ == 0 && row_count <= submit_.token_count,
                        "{} bytes of rows do not fit token_count={} with {} bytes a row",
                        row_count_ * row_bytes_ + rows.size(), submit_.token_count, row_bytes_);
-  CopyToBacklog(rows, rows_.get() + row_count_ * row_bytes_, submit_.token_count * row_bytes_);
-  row_count_ = row_count;
+  while (row_count_ < row_count) {
+    const std::size_t count =
+        std::min(row_count - row_count_, chunk_row_count_ - row_count_ % chunk_row_count_);
+    CopyToBacklog(rows.first(count * row_bytes_), GetRowAddress(row_count_),
+                  submit_.token_count * row_bytes_);
+    rows = rows.subspan(count * row_bytes_);
+    row_count_ += count;
+  }
   return std::nullopt;
 }
 

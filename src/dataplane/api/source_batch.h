@@ -44,16 +44,21 @@ class SourceBatch {
     return std::span(submit_.weights).subspan(token_index * top_k_, top_k_);
   }
   [[nodiscard]] ByteView GetRow(std::size_t token_index) const {
-    return {rows_.get() + token_index * row_bytes_, row_bytes_};
+    return {GetRowAddress(token_index), row_bytes_};
   }
 
  private:
+  [[nodiscard]] std::uint8_t* GetRowAddress(std::size_t token_index) const {
+    return &chunks_[token_index / chunk_row_count_][token_index % chunk_row_count_ * row_bytes_];
+  }
+
   const Submit submit_;
   const std::size_t top_k_;
   const std::size_t row_bytes_;
   const std::size_t result_bytes_;
   mutable MemoryReservation memory_;  // For the rest of the rows and of their results.
-  std::unique_ptr<std::uint8_t[]> rows_;
+  std::vector<std::shared_ptr<std::uint8_t[]>> chunks_;
+  std::size_t chunk_row_count_ = SIZE_MAX;
   std::size_t row_count_ = 0;
 };
 

@@ -1,0 +1,34 @@
+#include "dataplane/api/source_batch.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace hulmesh {
+namespace {
+
+TEST(SourceBatchTest, KeepsRowsWhoseMessagesCrossChunks) {
+  const ClusterConfig config{.hidden_size = 7168};
+  const std::size_t row_bytes = config.GetResultRowBytes();
+  MemoryAdmission memory([] { return UINT64_MAX / 2; }, 0);
+  for (const std::uint32_t token_count : {1, 100, 401}) {
+    Bytes rows(token_count * row_bytes);
+    std::ranges::generate(rows, std::minstd_rand(token_count));
+    SourceBatch batch(config, memory, {.dtype = DispatchDtype::kBf16, .token_count = token_count});
+    ASSERT_FALSE(batch.AllocateRows());
+    ByteView remaining = rows;
+    for (std::size_t row_count = 1; !remaining.empty(); row_count *= 3) {
+      const ByteView message = remaining.first(std::min(row_count * row_bytes, remaining.size()));
+      ASSERT_FALSE(batch.AppendRows(message));
+      remaining = remaining.subspan(message.size());
+    }
+    EXPECT_TRUE(batch.HasAllRows());
+    for (std::size_t index = 0; index < token_count; ++index) {
+      ASSERT_TRUE(std::ranges::equal(batch.GetRow(index),
+                                     ByteView(rows).subspan(index * row_bytes, row_bytes)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hulmesh
