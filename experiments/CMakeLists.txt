@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 add_executable(routing_study EXCLUDE_FROM_ALL routing_study.cc)
-target_link_libraries(routing_study PRIVATE hulmesh_workload hulmesh_routing CLI11::CLI11)
+target_link_libraries(routing_study PRIVATE hulmesh_workload hulmesh_rebalancer CLI11::CLI11)
 add_executable(client_timing EXCLUDE_FROM_ALL client_timing.cc)
 target_link_libraries(client_timing PRIVATE hulmesh_client)
 add_executable(group_throughput EXCLUDE_FROM_ALL group_throughput.cc)

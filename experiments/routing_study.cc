@@ -16,6 +16,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "control/rebalancer/testing/rebalancer_driver.h"
 #include "io/files.h"
 #include "routing/link_graph.h"
 #include "tools/workload/detour_model.h"
@@ -62,6 +63,7 @@ struct Settings {
   std::string fault;
   double slow_fraction = 0.1;
   int steiner_sample_count = 0;
+  int rebalance_slot_count = 0;
   bool compresses_rows = false;
   bool optimizes = false;
   bool is_quiet = false;
@@ -77,6 +79,9 @@ struct StepResult {
   double exact_tree_size = 0;
   PlannedTraffic traffic;
 
+  [[nodiscard]] double GetSeconds() const {
+    return std::max(busiest_link_seconds, traffic.send_seconds);
+  }
   [[nodiscard]] double GetExcess() const {
     return load_ratio / std::fmax(kPromisedLoadRatio, 1.1 * achievable_ratio);
   }
@@ -186,7 +191,9 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
   config.policy = ParsePolicy(settings.policy);
   config.link_bytes_per_second = ParseLinkRate(settings.link_rate);
   TuneStaticWeights(config);
-  const Placement placement = config.MakePlacement();
+  config.rebalance_slot_count = settings.rebalance_slot_count;
+  RebalancerDriver rebalancer(config);
+  Placement placement = config.MakePlacement();
   const auto convert_milliseconds = [](double count) {
     return Duration(static_cast<std::int64_t>(1e6 * count));
   };
@@ -222,6 +229,13 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
     }
     result.exact_tree_size = SampleExactTreeSize(LinkGraph(config.topology, view), placement,
                                                  tokens, settings.steiner_sample_count);
+    if (config.rebalance_slot_count == 0) continue;
+    // A change takes one step to load.
+    if (placement.GetRows() != rebalancer.GetPlacement().GetRows()) {
+      placement = rebalancer.GetPlacement();
+      accounting.SetPlacement(std::make_shared<Placement>(placement));
+    }
+    rebalancer.RunStep(tokens);
   }
   return results;
 }
@@ -290,6 +304,7 @@ void RunStudy(const Settings& settings, const std::vector<std::string>& names) {
                settings.first_seed + index % settings.seed_count,
                fmt::join(Collect(run, &StepResult::load_ratio), " "),
                fmt::join(Collect(run, &StepResult::GetExcess), " "), FormatMeans(run));
+    fmt::print("  seconds {:.3f}\n", fmt::join(Collect(run, &StepResult::GetSeconds), " "));
     if (settings.optimizes)
       fmt::print("  achievable {:.3f}\n",
                  fmt::join(Collect(run, &StepResult::achievable_ratio), " "));
@@ -324,6 +339,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::IsMember({"random", "both", "outbound", "inbound", "undetected"}));
   app.add_option("--fraction", settings.slow_fraction);
   app.add_option("--steiner-samples", settings.steiner_sample_count);
+  app.add_option("--rebalance-slots", settings.rebalance_slot_count);
   app.add_flag("--optimize", settings.optimizes, "Take the limit from the offline optimizer");
   app.add_flag("--compress", settings.compresses_rows);
   app.add_flag("--quiet", settings.is_quiet, "Print only the summary");

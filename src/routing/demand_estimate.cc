@@ -1,6 +1,7 @@
 #include "routing/demand_estimate.h"
 
 #include <cmath>
+#include <numeric>
 
 namespace hulmesh {
 
@@ -58,9 +59,16 @@ float DemandEstimate::GetMeanLoad() const {
          static_cast<float>(context_.graph->GetUsableLinkCount());
 }
 
-float DemandEstimate::GetPortLoad(MachineId machine) const {
+float DemandEstimate::GetPortLoad(MachineId machine, float deviation_count) const {
   const float capacity = context_.graph->GetPortCapacity(machine);
-  return capacity > 0 ? (counts_[machine] - std::sqrt(variances_[machine])) / capacity : 0;
+  const float count = counts_[machine] - deviation_count * std::sqrt(variances_[machine]);
+  return capacity > 0 ? count / capacity : 0;
+}
+
+// About half of the mean load is transit traffic.
+float DemandEstimate::ComputePortPrice(MachineId machine, float mean_load) const {
+  const float excess = GetPortLoad(machine) / mean_load + 0.5F;
+  return excess > 1 ? std::pow(excess, context_.options.prior_exponent) : 1;
 }
 
 double DemandEstimate::GetMeanBytes(bool is_two_call) const {
@@ -105,16 +113,26 @@ bool DemandEstimate::IsSimilarTo(const Shares& other) const {
   return true;
 }
 
+bool DemandEstimate::HasUnpricedHost(std::span<const float> surcharges) const {
+  constexpr float kMinDeviationCount = 3;
+  const auto host = static_cast<MachineId>(std::ranges::max_element(counts_) - counts_.begin());
+  const float mean_load = GetMeanLoad();
+  if (GetPortLoad(host, kMinDeviationCount) <= mean_load) return false;
+  float max_surcharge = 0;
+  for (LinkId link = MakeLinkId(host, 0); link < MakeLinkId(host + 1, 0); ++link)
+    max_surcharge = std::max(max_surcharge, surcharges[context_.graph->GetReverseLink(link)]);
+  const float mean_price = 1 + std::reduce(surcharges.begin(), surcharges.end()) /
+                                   static_cast<float>(context_.graph->GetUsableLinkCount());
+  return 2 * (1 + max_surcharge) < mean_price * ComputePortPrice(host, mean_load);
+}
+
 std::vector<float> DemandEstimate::ComputeSurcharges() const {
   const LinkGraph& graph = *context_.graph;
   const float mean_load = GetMeanLoad();
   std::vector<float> surcharges(graph.GetLinkIdCount());
   for (std::size_t machine = 0; machine < counts_.size(); ++machine) {
     if (counts_[machine] <= mean_load) continue;
-    // About half of the mean load is transit traffic.
-    const float excess = GetPortLoad(machine) / mean_load + 0.5F;
-    if (excess <= 1) continue;
-    const float surcharge = std::pow(excess, context_.options.prior_exponent) - 1;
+    const float surcharge = ComputePortPrice(machine, mean_load) - 1;
     for (int port = 0; port < kPortCount; ++port) {
       surcharges[graph.GetReverseLink(MakeLinkId(static_cast<int>(machine), port))] = surcharge;
     }

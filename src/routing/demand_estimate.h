@@ -31,6 +31,9 @@ class DemandEstimate {
   [[nodiscard]] double GetMeanCombineBytes() const;
   // Returns a surcharge for each edge that keeps transit traffic off the links of busy hosts.
   [[nodiscard]] std::vector<float> ComputeSurcharges() const;
+  // Returns true if the busiest machine is hot beyond sampling error, and `surcharges` give its
+  // edges under half of the relative price that ComputeSurcharges does.
+  [[nodiscard]] bool HasUnpricedHost(std::span<const float> surcharges) const;
   [[nodiscard]] Shares GetShares() const;
   // Returns false if some machine's share differs by more than sampling explains.
   [[nodiscard]] bool IsSimilarTo(const Shares& other) const;
@@ -38,8 +41,10 @@ class DemandEstimate {
  private:
   // Returns the records on the mean link in each phase.
   [[nodiscard]] float GetMeanLoad() const;
-  // Returns the records on each link of `machine`, less their sampling error.
-  [[nodiscard]] float GetPortLoad(MachineId machine) const;
+  // Returns the records on each link of `machine`, less `deviation_count` sampling errors.
+  [[nodiscard]] float GetPortLoad(MachineId machine, float deviation_count = 1) const;
+  // Returns 1 plus the surcharge of each edge into `machine`.
+  [[nodiscard]] float ComputePortPrice(MachineId machine, float mean_load) const;
 
   const RoutingContext& context_;
   // Per machine: the tokens that it receives or sends, and the variance of that count.

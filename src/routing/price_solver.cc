@@ -15,6 +15,11 @@ float GetDispatchShare(const RecordSizes& sizes) {
 
 }  // namespace
 
+std::vector<float> ConvertToSurcharges(std::vector<float> levels) {
+  for (float& level : levels) level = std::exp(std::max(0.0F, level)) - 1;
+  return levels;
+}
+
 StepObjectives::StepObjectives(const RoutingContext& routing_context, const LayerLevels& levels)
     : context(routing_context),
       phase(context, context.options.phase_rms, 1, levels.phase),
@@ -23,11 +28,8 @@ StepObjectives::StepObjectives(const RoutingContext& routing_context, const Laye
 
 std::vector<float> StepObjectives::CombineLevels(const std::vector<float>& phase_levels,
                                                  const std::vector<float>& overlap_levels) const {
-  const auto get_surcharge = [](float level) { return std::exp(std::max(0.0F, level)) - 1; };
-  std::vector<float> overlap_surcharges(overlap_levels.size());
-  std::ranges::transform(overlap_levels, overlap_surcharges.begin(), get_surcharge);
-  std::vector<float> surcharges(phase_levels.size());
-  std::ranges::transform(phase_levels, surcharges.begin(), get_surcharge);
+  const std::vector<float> overlap_surcharges = ConvertToSurcharges(overlap_levels);
+  std::vector<float> surcharges = ConvertToSurcharges(phase_levels);
   const float dispatch_share = GetDispatchShare(context.sizes);
   for (LinkId edge = 0; edge < surcharges.size(); ++edge) {
     surcharges[edge] += overlap_surcharges[edge] +

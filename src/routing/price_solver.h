@@ -22,6 +22,8 @@ struct LayerLevels {
   double bound_ratio = 0;      // A moving average of its steps' lower bounds on the ratio.
 };
 
+[[nodiscard]] std::vector<float> ConvertToSurcharges(std::vector<float> levels);
+
 // The two objectives of a step. With the busier phase alone, both phases would fill the same links,
 // and the step would take up to 1.4 times as long.
 struct StepObjectives {

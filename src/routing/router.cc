@@ -176,10 +176,17 @@ class TreeRouter final : public Router {
     }
     Layer& layer = layers_[request.layer];
     const std::shared_ptr<const Bytes>& surcharges = layer.surcharges;
-    if (IsAdaptive() && (surcharges || !batch->IsSmall())) {
-      batch->SetSurcharges(surcharges ? surcharges
-                                      : std::make_shared<const Bytes>(EncodeSurcharges(
-                                            demand.ComputeSurcharges(), *context_.graph)));
+    const bool has_unpriced_host =
+        surcharges && demand.HasUnpricedHost(
+                          DecodeSurcharges(*surcharges, *context_.graph, nullptr, request.layer));
+    // If the previous step's prices have not followed it, that host is hot only for this source.
+    const bool has_shifted =
+        !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
+    if (surcharges && !has_shifted) {
+      batch->SetSurcharges(surcharges);
+    } else if (IsAdaptive() && !batch->IsSmall()) {
+      batch->SetSurcharges(std::make_shared<const Bytes>(
+          EncodeSurcharges(demand.ComputeSurcharges(), *context_.graph)));
     }
     const double peak_bytes = demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
@@ -300,6 +307,7 @@ class TreeRouter final : public Router {
     float start_seconds = 0;                  // As in Wave, like the next.
     float seconds_per_token = 0;
     bool was_held = false;
+    bool had_unpriced_host = false;  // In this source's latest batch.
   };
   struct Step {
     std::shared_ptr<StepRelay> relay;
