@@ -197,6 +197,23 @@ def test_up_restarts_a_process_that_ends_while_it_waits(run_up, state_directory,
     assert read_pid(state_directory / process_path) != pid
 
 
+# `down` sends signal 0, SIGSTOP and SIGKILL to each of 11 processes.
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("kill_call_number", [17, 28])
+def test_up_completes_a_killed_down(run_up, hulmesh_path, state_directory, kill_call_number):
+    run_up(*SMALL_CLUSTER)
+    pids = {read_pid(path.parent) for path in state_directory.glob("*/*/pid")}
+    flags = ["--trace=kill", f"--inject=kill:signal=KILL:when={kill_call_number}"]
+    command = ["strace", *flags, hulmesh_path, "down", "--state-dir", state_directory]
+    trace = subprocess.run(command, capture_output=True, text=True).stderr
+    if "kill(" not in trace:
+        pytest.skip(f"ptrace is not permitted: {trace}")
+    assert "SIGSTOP" in trace and "killed by SIGKILL" in trace
+    assert "8 of 8 machines" in run_up().stdout
+    assert not pids & set(list_processes(state_directory))
+    assert "already running" in run_up().stdout
+
+
 def test_up_does_not_undo_a_concurrent_down(run_up, run_hulmesh, state_directory):
     run_up(*SMALL_CLUSTER, timeout=120)
     os.kill(read_pid(state_directory / "machines/3"), signal.SIGSTOP)

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -29,6 +30,9 @@ using namespace std::chrono_literals;
 constexpr Duration kSignalTimeout = 60s;
 constexpr std::size_t kMaxStatBytes = 1024;
 constexpr std::uint64_t kExitFlags = 0x4 | 0x400;  // The kernel's PF_EXITING and PF_SIGNALED.
+constexpr mode_t kPidFileMode = 0644;
+// Marks the pid file of a process that is being killed. Unlike a write, that needs no free space.
+constexpr mode_t kKillMark = S_ISVTX;
 constexpr std::uint64_t kSigkillMask = 1 << (SIGKILL - 1);
 
 struct ProcessStat {
@@ -191,7 +195,7 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
 FileDescriptor CreatePidFile(const std::filesystem::path& path) {
   std::filesystem::remove(path);  // ext4 flushes a file that is truncated or replaces another.
   FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
-  CheckSystemCall(fchmod(file.Get(), 0644), "set the mode of {}", path.native());
+  CheckSystemCall(fchmod(file.Get(), kPidFileMode), "set the mode of {}", path.native());
   return file;
 }
 
@@ -373,18 +377,34 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
   for (const std::filesystem::path& path : pid_paths) {
     if (const auto process = FindProcess(path)) targets.emplace_back(path, process->pid);
   }
-  // Signal 0 only checks. All stop before any dies, so that none reacts to the death of another.
-  for (const int signal : {0, SIGSTOP, SIGKILL}) {
-    for (const auto& [path, pid] : targets) SendSignal(path, pid, signal);
+  for (const auto& [path, pid] : targets) SendSignal(path, pid, 0);  // It only checks.
+  {
+    const SignalBlocker blocker;
+    // A failure is ignored, since the processes of a read-only file system must end too.
+    for (const auto& [path, pid] : targets)
+      fchmodat(AT_FDCWD, path.c_str(), kPidFileMode | kKillMark, AT_SYMLINK_NOFOLLOW);
+    // All stop before any dies, so that none reacts to the death of another.
+    for (const int signal : {SIGSTOP, SIGKILL}) {
+      for (const auto& [path, pid] : targets) SendSignal(path, pid, signal);
+    }
   }
   // A process that has started since then was not signalled, and is left to the next call.
   for (const auto& [path, pid] : targets) {
-    WaitForProcess(path, [](const auto& process) { return !process; });
+    WaitForProcess(path,
+                   [pid = pid](const auto& process) { return !process || process->pid != pid; });
   }
   return static_cast<int>(targets.size());
 }
 
 void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths) {
+  std::vector<std::filesystem::path> marked_paths;
+  std::ranges::copy_if(pid_paths, std::back_inserter(marked_paths), [](const auto& path) {
+    struct stat status {};
+    // A complete stop leaves marked files too, which a starting process may replace meanwhile.
+    return FindProcess(path) && stat(path.c_str(), &status) == 0 &&
+           (status.st_mode & kKillMark) != 0;
+  });
+  KillProcesses(marked_paths);
   const Time deadline = ReadClock() + kSignalTimeout;
   for (const std::filesystem::path& path : pid_paths) {
     RetryUntil(deadline, [&] { return !FindProcess(path).value_or(ProcessInfo{}).is_exiting; });
