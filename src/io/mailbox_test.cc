@@ -25,6 +25,15 @@ TEST(MailboxTest, SignalsOnlyReceiverThatWaits) {
   EXPECT_TRUE(poll_set.CheckEvents() && mailbox.HasMessages());
   EXPECT_THAT(mailbox.Receive(poll_set), testing::ElementsAre(4));
   EXPECT_FALSE(poll_set.CheckEvents() || mailbox.HasMessages());
+  EXPECT_THAT(mailbox.Receive(poll_set), testing::IsEmpty());
+
+  // A later batch neither replaces the first nor takes its signal back.
+  EXPECT_TRUE(mailbox.PrepareToWait());
+  mailbox.Send({5});
+  mailbox.Send({6});
+  EXPECT_TRUE(poll_set.CheckEvents());
+  EXPECT_THAT(mailbox.Receive(poll_set), testing::ElementsAre(5, 6));
+  EXPECT_FALSE(poll_set.CheckEvents());
 }
 
 TEST(MailboxTest, DeliversWholeBatchesInOrderToAnotherThread) {

@@ -34,9 +34,13 @@ def test_evicted_machine_with_the_only_copy_is_not_safe_to_stop(run_hulmesh):
         assert process.returncode != 0 and "safe to stop" not in process.stdout
         assert "1 results have no live copy" in process.stderr
 
+        def try_drain():
+            process = run_hulmesh(*command, check=False)
+            assert process.returncode == 0 or "start them first" in process.stderr
+            return process.returncode == 0
+
         cluster.inject_fault("resume", machine=7)
-        wait_for_member_count(cluster, 8)
-        run_hulmesh(*command)
+        wait_until(try_drain)  # It begins before the machine is a member again.
         cluster.inject_fault("kill", machine=7)
         wait_for_member_count(cluster, 7)
         with cluster.connect([]) as client:

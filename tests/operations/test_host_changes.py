@@ -77,7 +77,7 @@ def test_rotation_locks_out_an_absent_host_until_it_follows(hosts, tmp_path):
     hosts.assert_refused("a", "would lose its quorum without member 1", "move-etcd", "--member=1")
     assert "loses its quorum" in hosts.run("a", "move-etcd", "--member=2").stderr
     rotation = ("rotate", "--credentials", tmp_path / "other_keys")
-    hosts.assert_refused("a", "such as b;", *rotation, "--timeout=5")
+    hosts.assert_times_out("a", "such as b;", *rotation, "--timeout=5")
     assert all("hosts c were absent" in output for output in hosts.rotate("ab", "other_keys"))
     assert hosts.list_accepting_members("keys") == []
     assert hosts.list_accepting_members("other_keys") == [0, 1, 2]

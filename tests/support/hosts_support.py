@@ -39,6 +39,17 @@ class Hosts:
         process = self.run(name, *arguments, check=False)
         assert process.returncode == 1 and cause in process.stderr, process.stderr
 
+    def assert_times_out(self, name, cause, *arguments):
+        """Repeats a command with a short timeout until it has restarted its etcd members."""
+
+        def has_cause():
+            process = self.run(name, *arguments, check=False)
+            assert process.returncode == 1, process.stdout
+            assert cause in process.stderr or "healthy at the timeout" in process.stderr
+            return cause in process.stderr
+
+        wait_until(has_cause)
+
     def get_status(self, name="a"):
         return json.loads(self.run(name, "status", "--json", check=False).stdout)
 

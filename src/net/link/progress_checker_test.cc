@@ -39,6 +39,20 @@ TEST(ProgressCheckerTest, ConnectionStopsOnlyAfterFiveSecondsWithoutAByte) {
   EXPECT_EQ(checker.CheckProgress(counters, 256'000, 20s), Progress::kStopped);
 }
 
+TEST(ProgressCheckerTest, ConnectionStopsFiveSecondsAfterItsReceiverHasRoomAgain) {
+  const auto find_stop_time = [](Time receiver_end_time) {
+    ProgressChecker checker(125e6);
+    for (Time now{}; now < 60s; now += 1s) {
+      const TcpCounters counters{.receiver_limited_time = std::min(now, receiver_end_time)};
+      if (checker.CheckProgress(counters, 100, now) == Progress::kStopped) return now;
+    }
+    return kNever;
+  };
+  EXPECT_EQ(find_stop_time(0s), 5s);
+  EXPECT_EQ(find_stop_time(10s), 15s);
+  EXPECT_EQ(find_stop_time(kNever), kNever);
+}
+
 TEST(ProgressCheckerTest, AcceptsIdleAndSlowLinksAndLateReceivers) {
   EXPECT_EQ(FindStallSecond(125e6, 0, 0), 0);
   EXPECT_EQ(FindStallSecond(125e6, 100, 100), 0);
