@@ -45,7 +45,20 @@ Data of version 0.4.0 opens whole, and that version refuses format 4 by name.
 Real processes, in `tests/operations/test_step_limits.py` and `tests/storage/test_copy_placement.py`: a link of 500 kbit/s, eight nodes on one CPU, a worker that sleeps inside and outside the job, a stalled disk, paused etcd,
 and a rank that is late for `exchange`, `dispatch` or `combine` are each named. With workers behind links of 10 Mbit/s, the link is named at 94-99%. A call reads the scheduler's counters twice, at about 1 us for each thread.
 
-**Not done:** an `unlimited` link has no busy time, so a saturated real network without `--link-rate` shows as `latency`. A job's first step, which waits for etcd, shows as a late rank. `bench --no-durable` has no limits in its report.
+**Not done:** `bench --no-durable` has no limits in its report.
+
+## Three wrong names
+
+| Wrong name | Cause | Now |
+|---|---|---|
+| `link`, in 9 of 10 steps [on 256 hosts](time-full-size.md) that stalled, although it was busy for as little as 47% of a step | Half of the exchange sufficed | Two thirds. Below that, the limit is `latency`, and the text still names the link. A two-call step keeps the half, since a hot machine's cable carries its dispatch and its sums in turn |
+| `latency` on a saturated network with `unlimited` links | Busy time was bytes over the nominal rate | The kernel's `tcpi_busy_time` less `tcpi_rwnd_limited`, from each sample with unsent bytes to the next |
+| `late_rank` for a job's first step | All ranks start when etcd has the job's start, so it named whichever finished last | `job_start`, from a flag of the ranks that held the call |
+
+For unlimited links, three options were rejected unbuilt. The whole `tcpi_busy_time` includes the round trips of an idle link. The time with output in the process misses a backlog that fits the kernel's queue, and includes a slow receiver.
+The kernel's delivery rate is that of one of a link's connections. The sample costs one `getsockopt` in a round with a backlog or 16 KiB of new bytes, only between hosts; I have not timed it.
+
+Real processes: a step behind a token bucket of 2 Mbit/s names its link, and a first step `job_start`. The two thirds were not run on many hosts again, and no counter measures a stall of the hypervisor.
 
 ## A late combine that went unnamed
 

@@ -207,7 +207,8 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
           .receiver_limited_time = std::chrono::microseconds(info.tcpi_rwnd_limited),
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
           .segment_bytes = info.tcpi_snd_mss,
-          .packet_count = info.tcpi_segs_out};
+          .packet_count = info.tcpi_segs_out,
+          .busy_time = std::chrono::microseconds(info.tcpi_busy_time)};
 }
 
 }  // namespace hulmesh

@@ -73,6 +73,7 @@ struct TcpCounters {
   Duration min_round_trip_time{};
   std::uint64_t segment_bytes = 0;
   std::uint32_t packet_count = 0;  // Sent ones, acknowledgements included. It wraps around.
+  Duration busy_time{};            // With bytes to deliver. It includes `receiver_limited_time`.
 };
 
 [[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);

@@ -16,7 +16,7 @@ using UnixMilliseconds = std::int64_t;  // A time on the root's wall clock, for 
 }
 
 enum class ResourceKind : std::uint8_t {
-  kLink,    // It transmits.
+  kLink,    // It transmits, or has no nominal rate and the network holds its bytes back.
   kWorker,  // It has a batch to answer, or it is a caller between its dispatch and its combine.
   kCpu,     // One of the node's threads runs, or waits for a CPU.
   kDisk,    // It writes or syncs.
@@ -40,6 +40,8 @@ struct StepTiming {
   // These say which of the last fields are stored. Format version 3 has neither.
   static constexpr std::uint8_t kHasBusiest = 2;
   static constexpr std::uint8_t kHasLabel = 4;
+  static constexpr std::uint8_t kHasJobStart = 8;  // A rank has held the call until the job ran.
+  static constexpr std::uint8_t kIsTwoCall = 16;
 
   Microseconds total = 0;     // From the first rank's submission to the root's decision.
   Microseconds exchange = 0;  // From the rank's start until its tokens were finished.

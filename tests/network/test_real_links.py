@@ -14,6 +14,7 @@ import real_links
 import congested_uplink
 import faulty_cables
 import faulty_host_port
+import saturated_network
 
 SMALL_CLUSTER = ("--torus", "2x2x1", "--experts", 8, "--hidden", 64)
 
@@ -70,15 +71,29 @@ def test_host_without_large_packets_is_evicted_until_it_is_repaired(run_in_names
     assert json.loads(process.stdout) == {"dead_machines": [[faulty_host_port.FAULTY_MACHINE]] * 10}
 
 
-@pytest.mark.usefixtures("run_in_namespaces")
-def test_congested_uplink_causes_no_epoch(hulmesh_path, monkeypatch):
+@pytest.fixture
+def run_hosts_script(run_in_namespaces, hulmesh_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", os.pathsep.join(sys.path))
-    command = [*real_links.UNSHARE, sys.executable, congested_uplink.__file__]
-    command += ["--program", hulmesh_path, "--mbit=50", "--steps=1", "--tokens=100"]
-    with tempfile.TemporaryDirectory(prefix="hulmesh-") as directory:
-        output = subprocess.check_output([*command, "--directory", directory], timeout=180)
-    epoch_count = int(output)
+
+    def run_with_flags(module, *flags):
+        command = [*real_links.UNSHARE, sys.executable, module.__file__, "--program", hulmesh_path]
+        with tempfile.TemporaryDirectory(prefix="hulmesh-") as directory:
+            output = subprocess.check_output(
+                [*command, *flags, "--directory", directory], timeout=180
+            )
+        return json.loads(output)
+
+    return run_with_flags
+
+
+def test_congested_uplink_causes_no_epoch(run_hosts_script):
+    epoch_count = run_hosts_script(congested_uplink, "--mbit=50", "--steps=1", "--tokens=100")
     assert epoch_count == 0
+
+
+def test_saturated_unlimited_link_is_the_limit_of_its_step(run_hosts_script):
+    step = max(run_hosts_script(saturated_network, "--tokens=600"), key=lambda each: each["step"])
+    assert step["limit"] == "link" and "of machine 0," in step["waited_for"], step
 
 
 def test_miswired_cable_is_reported_with_both_ends(run_in_namespaces):

@@ -125,6 +125,18 @@ def test_late_rank_is_named(read_step, delayed_call, limit):
         assert record["limit"] == limit and "rank 1" in record["waited_for"]
 
 
+def test_first_step_blames_no_rank(read_step):
+    with (
+        start_small_cluster("2x1x1") as cluster,
+        cluster.connect([0], world=[0, 1]) as first,
+        cluster.connect([1], world=[0, 1]) as second,
+    ):
+        pending = first.submit(make_batches(first, 2))
+        time.sleep(DELAY_SECONDS)
+        second.exchange(make_batches(second, 2))
+        assert read_step(cluster, pending.result().step)["limit"] == "job_start"
+
+
 def test_slow_commit_is_named(run_hulmesh):
     with start_small_cluster("2x1x1") as cluster, cluster.connect() as client:
         batches = make_batches(client, 2)

@@ -9,7 +9,7 @@ namespace hulmesh {
 // How long each part of one machine has been busy since its process started. ResourceKind says what
 // counts as busy.
 struct ResourceCounters {
-  std::array<Duration, kPortCount> links{};  // They stay 0 if the links have no nominal rate.
+  std::array<Duration, kPortCount> links{};
   Duration worker{};
   Duration cpu{};
   Duration disk{};

@@ -174,7 +174,7 @@ void CallTracker::HandleBarrier(const CallId& call) {
 void CallTracker::HandleEpochEnd() {
   for (auto& [job, job_calls] : job_calls_) {
     job_calls.version.reset();
-    for (auto& [index, call] : job_calls.calls) call.has_epoch_change = true;
+    for (auto& [index, call] : job_calls.calls) call.timing_flags |= StepTiming::kHasEpochChange;
     changed_jobs_.insert(job);
   }
 }
@@ -380,6 +380,7 @@ bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call
 void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id,
                               OpenCall& call) {
   if (!job.is_running) {
+    if (call.start_time == kNever) call.timing_flags |= StepTiming::kHasJobStart;
     if (id.index == job.next_index) SendReport(job, id, call, ReportKind::kSubmitted);
     return;
   }
@@ -434,7 +435,8 @@ StepTiming CallTracker::MakeTiming(const OpenCall& call, ReportKind kind) const 
                     .backup = ConvertToMicroseconds(confirmation_time - tokens_time),
                     .report = ConvertToMicroseconds(now_ - confirmation_time),
                     .last_rank = machine_,
-                    .flags = call.has_epoch_change ? StepTiming::kHasEpochChange : std::uint8_t{}};
+                    .flags = call.timing_flags};
+  if (call.shape.is_two_call) timing.flags |= StepTiming::kIsTwoCall;
   if (kind == ReportKind::kFinished) {
     timing.AddResource(exchange_.ReadCounters().FindBusiest(
         machine_, call.start_counters, now_ - start_time, confirmation_time - tokens_time));

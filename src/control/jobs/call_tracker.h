@@ -80,7 +80,7 @@ class CallTracker {
     Time start_time = kNever;
     Time tokens_time = kNever;
     Time confirmation_time = kNever;
-    bool has_epoch_change = false;
+    std::uint8_t timing_flags = 0;
     CallIndex unresolved_end_index = 0;
     bool needs_join = false;
     bool needs_model = true;

@@ -38,6 +38,7 @@ class EmulatedWire final : public LinkChannel {
     return std::max(ComputeTransmitTime(byte_count, nominal_rate_ * fraction_),
                     channel_->GetBusyTime(byte_count));
   }
+  [[nodiscard]] Duration TakeBacklogTime() override { return channel_->TakeBacklogTime(); }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
   [[nodiscard]] std::uint64_t ReadSentBytes() const override { return channel_->ReadSentBytes(); }
 

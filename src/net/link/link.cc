@@ -106,7 +106,8 @@ std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
     sent_bytes += frame.size;
     endpoint.SetCacheBypass(port_, channel_->Send(frame, now));
   }
-  const Duration busy_time = sent_bytes > 0 ? channel_->GetBusyTime(sent_bytes) : Duration{};
+  const Duration busy_time = channel_->TakeBacklogTime() +
+                             (sent_bytes > 0 ? channel_->GetBusyTime(sent_bytes) : Duration{});
   if (busy_time > Duration{}) {
     counters_.transmitted_bytes += sent_bytes;
     counters_.busy_time += busy_time;

@@ -37,6 +37,8 @@ class LinkChannel {
 
   // Returns how long `byte_count` bytes keep the interface busy; zero without a nominal rate.
   [[nodiscard]] virtual Duration GetBusyTime(std::size_t byte_count) const = 0;
+  // Returns how long the network has held back an unlimited link's bytes since the previous call.
+  [[nodiscard]] virtual Duration TakeBacklogTime() { return {}; }
   // Returns the bytes of padding that the channel needs now to measure its rate.
   [[nodiscard]] virtual std::size_t TakeProbeBytes(Time /*now*/) { return 0; }
   // Returns the bytes of the present connection that have left this host's kernel.

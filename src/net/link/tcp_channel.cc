@@ -54,6 +54,7 @@ void TcpChannel::SetNominalRate(double nominal_rate, Time /*now*/) {
 void TcpChannel::ResetMeasurements() {
   progress_ = ProgressChecker(nominal_rate_);
   kernel_queue_bytes_ = 0;
+  backlog_sample_ = {};
   if (is_plane_) return;
   estimator_ = nominal_rate_ > 0 ? std::optional(RateEstimator(nominal_rate_)) : std::nullopt;
   group_->rate_fraction = 1;
@@ -63,7 +64,10 @@ void TcpChannel::ResetMeasurements() {
 void TcpChannel::Update(Time now) {
   const BufferedSocket& socket = connection_.socket;
   if (!socket.IsOpen()) return;
-  if (nominal_rate_ == 0) return SelectCongestionControl();
+  if (nominal_rate_ == 0) {
+    MeasureBacklog();
+    return SelectCongestionControl();
+  }
   member_->SetSocket(&socket.GetDescriptor());
   member_->SetWrittenBytes(socket.GetWrittenBytes());
   if (estimator_ && (group_->HasUnacknowledgedBytes() || now >= estimator_->GetNextDeadline()))
@@ -92,6 +96,21 @@ void TcpChannel::MeasureRate() {
   } while (ReadClock() > time + kMaxReadTime);
   estimator_->RecordCounters(totals.counters, totals.written_bytes, time);
   group_->rate_fraction = estimator_->GetFraction();
+}
+
+// The kernel's busy time also has the round trips of an idle link, so it counts only from a sample
+// with unsent bytes to the next. The link's connections wait at the same time.
+void TcpChannel::MeasureBacklog() {
+  const TcpCounters previous = backlog_sample_;
+  const auto min_written_bytes =
+      previous.sent_bytes + static_cast<std::uint64_t>(kMinKernelQueueBytes);
+  if (previous.unsent_bytes == 0 && connection_.socket.GetWrittenBytes() < min_written_bytes)
+    return;
+  backlog_sample_ = ReadTcpCounters(connection_.socket.GetDescriptor());
+  if (previous.unsent_bytes == 0) return;
+  backlog_time_ += (backlog_sample_.busy_time - backlog_sample_.receiver_limited_time -
+                    (previous.busy_time - previous.receiver_limited_time)) /
+                   shard_count_;
 }
 
 bool TcpChannel::DetectFailure(Time now) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "net/link/link_channel.h"
 #include "net/link/progress_checker.h"
@@ -13,7 +14,7 @@ namespace hulmesh {
 // A TCP connection over a real network, whose rate and backlog come from the kernel.
 class TcpChannel final : public LinkChannel {
  public:
-  // A `nominal_rate` of 0 means unlimited; nothing is then measured. `is_emulated` says that an
+  // A `nominal_rate` of 0 means unlimited; no rate is then measured. `is_emulated` says that an
   // EmulatedWire limits the rate, so that the network is normally faster. The link has
   // `shard_count` connections for tokens.
   TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated, bool is_cable,
@@ -40,6 +41,7 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] Duration GetBusyTime(std::size_t byte_count) const override {
     return ComputeTransmitTime(byte_count, GetRate());
   }
+  [[nodiscard]] Duration TakeBacklogTime() override { return std::exchange(backlog_time_, {}); }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override {
     return estimator_ ? estimator_->TakeProbeBytes(now) : 0;
   }
@@ -51,6 +53,7 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] double GetRate() const { return nominal_rate_ * group_->rate_fraction; }
   void ResetMeasurements();
   void MeasureRate();
+  void MeasureBacklog();
   void LimitKernelQueue();
   void SelectCongestionControl();
 
@@ -66,6 +69,8 @@ class TcpChannel final : public LinkChannel {
   std::optional<RateEstimator> estimator_;  // Only in the node's channel.
   std::size_t kernel_queue_bytes_ = 0;      // The limit that the present socket has, or 0.
   bool uses_bbr_ = false;                   // A new socket uses Reno.
+  TcpCounters backlog_sample_;
+  Duration backlog_time_{};
 };
 
 }  // namespace hulmesh

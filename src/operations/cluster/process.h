@@ -61,8 +61,8 @@ pid_t SpawnProcess(const SpawnRequest& request);
 // Throws Error, and kills none, if the caller cannot signal one of them.
 int KillProcesses(std::span<const std::filesystem::path> pid_paths);
 
-// Kills those of these processes that an interrupted KillProcesses has left, and waits for at most
-// 10 s until the exiting ones have ended.
+// Kills those of these processes that an interrupted KillProcesses has left, and waits
+// until the exiting ones have ended.
 void WaitForExitingProcesses(std::span<const std::filesystem::path> pid_paths);
 
 // Stops or continues a process, and waits until that has taken effect. Returns false if it is dead.

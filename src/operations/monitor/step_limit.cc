@@ -12,7 +12,9 @@ struct Limit {
   std::string party;
 };
 
-Limit DescribeResource(const BusyResource& resource, Microseconds step_time) {
+Limit DescribeResource(const BusyResource& resource, const StepTiming& timing,
+                       Microseconds commit_time) {
+  const double step_time = std::max(1., 1. * timing.total + commit_time);
   const MachineId machine = resource.machine;
   const std::string share =
       fmt::format("busy for {:.0f}% of the step", std::min(100., 100. * resource.time / step_time));
@@ -27,26 +29,38 @@ Limit DescribeResource(const BusyResource& resource, Microseconds step_time) {
     case ResourceKind::kDisk:
       return {"disk", fmt::format("the disk of machine {}, {}", machine, share)};
     default:
+      // All ranks start together then, so the last one need not have been late.
+      if ((timing.flags & StepTiming::kHasJobStart) != 0)
+        return {"job_start", "the start of the job: the first call of each rank, and etcd"};
       return {"late_rank", fmt::format("the start of rank {}", machine)};
   }
 }
 
-// The longest phase decides. If that is the exchange or the backup, a resource must explain half.
+// A link that limits a step is never idle for long. Only in a two-call step do the directions of a
+// cable take turns.
+bool IsLimit(const StepTiming& timing, Microseconds phase_time) {
+  const bool is_continuous =
+      timing.busiest.kind == ResourceKind::kLink && (timing.flags & StepTiming::kIsTwoCall) == 0;
+  return timing.busiest.time > phase_time * (is_continuous ? 2. / 3 : 1. / 2);
+}
+
+// The longest phase decides. If that is the exchange or the backup, a resource must explain it.
 Limit FindLimit(const StepTiming& timing, Microseconds commit_time) {
   const MachineId rank = timing.last_rank;
   const Microseconds longest_time = std::max(
       {timing.GetStartTime(), timing.exchange, timing.backup, timing.report, commit_time, 1U});
   if (longest_time == timing.GetStartTime())
-    return DescribeResource({.machine = rank, .kind = ResourceKind::kRank}, longest_time);
+    return DescribeResource({.machine = rank, .kind = ResourceKind::kRank}, timing, commit_time);
   if (longest_time == commit_time) return {"commit", "etcd"};
   if (longest_time == timing.report) return {"commit", "the commit of earlier steps"};
-  if (timing.busiest.time > longest_time / 2)
-    return DescribeResource(timing.busiest, std::max(timing.total + commit_time, longest_time));
+  Limit busiest = DescribeResource(timing.busiest, timing, commit_time);
+  if (IsLimit(timing, longest_time)) return busiest;
   if (longest_time == timing.backup)
     return {"disk", fmt::format("the copies of rank {}'s results", rank)};
   if ((timing.flags & StepTiming::kHasBusiest) == 0)
     return {"unknown", fmt::format("the links and experts of rank {}'s tokens", rank)};
-  return {"latency", fmt::format("the round trips of rank {}'s tokens; nothing was busy", rank)};
+  return {"latency", fmt::format("round trips or stalls of rank {}'s tokens, more than for {}",
+                                 rank, busiest.party)};
 }
 
 }  // namespace

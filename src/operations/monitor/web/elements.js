@@ -116,7 +116,8 @@ function formatSeconds(seconds) {
 
 // Returns a sentence that counts the steps by their limit, the most frequent first.
 function describeLimits(steps) {
-  const names = { cpu: "CPUs", late_rank: "a late rank", commit: "the commit", latency: "round trips", unknown: "links or experts" };
+  const names = { cpu: "CPUs", late_rank: "a late rank", job_start: "the start of a job", commit: "the commit",
+    latency: "round trips or stalls", unknown: "links or experts" };
   const counts = new Map();
   for (const { limit } of steps) if (limit) counts.set(limit, (counts.get(limit) ?? 0) + 1);
   const parts = [...counts].sort((left, right) => right[1] - left[1])
