@@ -2,19 +2,17 @@
 
 #include <csignal>
 #include <memory>
-#include <thread>
 
 #include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
 #include "cli/placement_change.h"
+#include "io/retry.h"
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/stop_effects.h"
 #include "placer/placement_repair.h"
 
 namespace hulmesh {
 namespace {
-
-constexpr std::chrono::milliseconds kPollInterval{100};
 
 struct DrainOptions {
   std::filesystem::path state_directory;
@@ -260,12 +258,13 @@ class Drainer {
   }
 
   void WaitUntil(const std::string& description, const std::function<bool()>& condition) {
-    for (status_ = requests_.GetStatus(limits_); !condition();
-         status_ = requests_.GetStatus(limits_)) {
-      Require<Error>(internal::GetRemainingTime(limits_.deadline) > 2 * kPollInterval,
+    RetryUntil(kNever, [&] {
+      status_ = requests_.GetStatus(limits_);
+      if (condition()) return true;
+      Require<Error>(internal::GetRemainingTime(limits_.deadline) > 2 * kMaxRetryDelay,
                      "--timeout {} s has passed before {}", options_.timeout_seconds, description);
-      std::this_thread::sleep_for(kPollInterval);
-    }
+      return false;
+    });
   }
 
   const DrainOptions& options_;

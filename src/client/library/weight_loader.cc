@@ -3,29 +3,12 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/retry.h"
 #include "protocol/limits.h"
+#include "topology/expert_sets.h"
 
 namespace hulmesh::internal {
 namespace {
-
-constexpr auto kLeasePollInterval = std::chrono::milliseconds(10);
-
-// Returns the experts of each layer that are in `left` and not in `right`.
-PlacementMap SubtractExperts(const PlacementMap& left, const PlacementMap& right) {
-  PlacementMap difference(left.size());
-  for (std::size_t layer = 0; layer < left.size(); ++layer) {
-    std::ranges::set_difference(left[layer], right[layer], std::back_inserter(difference[layer]));
-  }
-  return difference;
-}
-
-PlacementMap MergeExperts(const PlacementMap& left, const PlacementMap& right) {
-  PlacementMap merged(left.size());
-  for (std::size_t layer = 0; layer < left.size(); ++layer) {
-    std::ranges::set_union(left[layer], right[layer], std::back_inserter(merged[layer]));
-  }
-  return merged;
-}
 
 PlacementMap ExpandRows(PlacementMap rows, std::size_t layer_count) {
   rows.resize(layer_count, rows.size() == 1 ? rows.front() : PlacementMap::value_type());
@@ -136,7 +119,7 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
   const PlacementMap added = SubtractExperts(experts, held);
   held = SubtractExperts(held, dropped);
   undropped.resize(held.size());
-  if (drop_experts_) undropped = MergeExperts(undropped, dropped);
+  if (drop_experts_) undropped = CombineExperts(undropped, dropped, std::ranges::set_union);
   // A failed drop is repeated only with another, or if a load needs its slots.
   if (HasExperts(undropped) && (HasExperts(dropped) || HasExperts(added))) {
     // The node no longer waits for the requests of a worker that it has suspected.
@@ -165,12 +148,13 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
 }
 
 bool WeightLoader::WaitForLeases(std::size_t rank_index, const PlacementMap& experts) {
-  while (connections_[rank_index].HasLeasedExpert(experts)) {
-    std::this_thread::sleep_for(kLeasePollInterval);
+  bool has_lease = false;
+  RetryUntil(kNever, [&] {
+    has_lease = connections_[rank_index].HasLeasedExpert(experts);
     const std::lock_guard lock(mutex_);
-    if (is_stopped_) return false;
-  }
-  return true;
+    return !has_lease || is_stopped_;
+  });
+  return !has_lease;
 }
 
 void WeightLoader::SendReply(std::size_t rank_index, const Request& request,

@@ -1,13 +1,13 @@
 #include "control/exchange/compute_meter.h"
 
 #include "base/backoff.h"
+#include "dataplane/api/shard_events.h"
 
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMinWindowTime = 20ms;
 // The experts limit the steps once they compute for the first share of two windows in a row, and
 // for as long as they compute for the second.
 constexpr double kBusyShare = 0.5;
@@ -33,7 +33,7 @@ void ComputeMeter::RecordRows(int row_count, Duration row_time, Time now) {
 void ComputeMeter::EndSteps(Time now) {
   // The steps of several jobs overlap.
   const Duration step_time = std::min(step_time_, now - window_start_);
-  if (step_time < kMinWindowTime || step_count_ == 0) return;
+  if (step_time < kMinLoadWindowTime || step_count_ == 0) return;
   if (row_count_ > 0) {
     const Duration row_time = compute_time_ / row_count_;
     const bool is_busy = compute_time_ >= kBusyShare * step_time;

@@ -2,42 +2,9 @@
 
 #include "base/text.h"
 #include "protocol/limits.h"
+#include "topology/expert_sets.h"
 
 namespace hulmesh {
-namespace {
-
-const std::vector<ExpertId>& GetLayerRow(const PlacementRows& rows, std::size_t layer) {
-  return rows[rows.size() == 1 ? 0 : layer];
-}
-
-bool IsSubset(const PlacementRows& subset, const PlacementRows& superset) {
-  for (std::size_t layer = 0; layer < std::max(subset.size(), superset.size()); ++layer) {
-    if (!std::ranges::includes(GetLayerRow(superset, layer), GetLayerRow(subset, layer))) {
-      return false;
-    }
-  }
-  return true;
-}
-
-PlacementRows IntersectRows(const PlacementRows& left, const PlacementRows& right) {
-  PlacementRows rows(std::max(left.size(), right.size()));
-  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
-    std::ranges::set_intersection(GetLayerRow(left, layer), GetLayerRow(right, layer),
-                                  std::back_inserter(rows[layer]));
-  }
-  return rows;
-}
-
-PlacementRows SubtractRows(const PlacementRows& left, const PlacementRows& right) {
-  PlacementRows rows(std::max(left.size(), right.size()));
-  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
-    std::ranges::set_difference(GetLayerRow(left, layer), GetLayerRow(right, layer),
-                                std::back_inserter(rows[layer]));
-  }
-  return rows;
-}
-
-}  // namespace
 
 bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
                                    int machine_count) {
@@ -54,16 +21,18 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
   }
   current_experts_ =
       ListHostedExperts({{placements.GetCurrent().placement.get()}}, machine, machine_count);
-  gains_experts_ = prepared != nullptr && !IsSubset(prepared_experts_, current_experts_);
-  const bool drops_experts = !IsSubset(*confirmed_experts_, required_experts);
-  SetConfirmedExperts(IntersectRows(*confirmed_experts_, required_experts));
+  gains_experts_ = prepared != nullptr && !IncludesExperts(current_experts_, prepared_experts_);
+  const bool drops_experts = !IncludesExperts(required_experts, *confirmed_experts_);
+  SetConfirmedExperts(
+      CombineExperts(*confirmed_experts_, required_experts, std::ranges::set_intersection));
   // The worker may reject any new placement. A failed load is repeated for each change.
   if (required_experts == required_experts_ && !is_new_preparation && error_.empty()) return false;
   required_experts_ = std::move(required_experts);
   RepeatRequest();
   if (requested_experts_)
-    requested_experts_ = IntersectRows(*requested_experts_, required_experts_);
-  is_loaded_ = !is_new_preparation && IsSubset(required_experts_, *confirmed_experts_);
+    requested_experts_ =
+        CombineExperts(*requested_experts_, required_experts_, std::ranges::set_intersection);
+  is_loaded_ = !is_new_preparation && IncludesExperts(*confirmed_experts_, required_experts_);
   return drops_experts;
 }
 
@@ -74,14 +43,15 @@ void ExpertLoader::RepeatRequest() {
 
 void ExpertLoader::SetConfirmedExperts(PlacementRows experts) {
   confirmed_experts_ = std::make_shared<PlacementRows>(std::move(experts));
-  holds_current_experts_ = has_loaded_once_ && IsSubset(current_experts_, *confirmed_experts_);
+  holds_current_experts_ =
+      has_loaded_once_ && IncludesExperts(*confirmed_experts_, current_experts_);
 }
 
 LoadExperts ExpertLoader::TakeRequest() {
   needs_request_ = false;
   requested_experts_ = required_experts_;
   return LoadExperts{++request_id_, is_initial_placement_, required_experts_, prepared_experts_,
-                     SubtractRows(required_experts_, current_experts_)};
+                     SubtractExperts(required_experts_, current_experts_)};
 }
 
 void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {

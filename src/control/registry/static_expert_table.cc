@@ -1,34 +1,17 @@
 #include "control/registry/static_expert_table.h"
 
 #include <algorithm>
-#include <iterator>
 #include <set>
 
+#include "topology/expert_sets.h"
+
 namespace hulmesh {
-namespace {
-
-// Applies `set_operation` to each layer's sorted experts. A single row stands for all layers.
-PlacementRows CombineExperts(const PlacementRows& left, const PlacementRows& right,
-                             const auto& set_operation) {
-  PlacementRows rows(std::max(left.size(), right.size()));
-  for (std::size_t row = 0; row < rows.size(); ++row)
-    set_operation(left[row % left.size()], right[row % right.size()],
-                  std::back_inserter(rows[row]));
-  return rows;
-}
-
-}  // namespace
 
 bool StaticExpertTable::LacksExpert(ClientId client, MachineId machine, const Placement& placement,
                                     int machine_count) const {
   if (machine >= workers_.size() || workers_[machine].client != client) return false;
-  const PlacementRows& loaded = workers_[machine].experts;
-  const PlacementRows required = ListHostedExperts(std::array{&placement}, machine, machine_count);
-  for (std::size_t row = 0; row < std::max(loaded.size(), required.size()); ++row) {
-    if (!std::ranges::includes(loaded[row % loaded.size()], required[row % required.size()]))
-      return true;
-  }
-  return false;
+  return !IncludesExperts(workers_[machine].experts,
+                          ListHostedExperts(std::array{&placement}, machine, machine_count));
 }
 
 PlacementRows StaticExpertTable::ComputeRowsToRestore(const PlacementTable& placements,

@@ -10,6 +10,10 @@
 // already changed, so each says what it is valid for.
 namespace hulmesh {
 
+// The shortest time over which a host's load is measured. A stalled worker computes no rows and
+// must still show as busy, so a wait of this length also causes a RowsComputed.
+inline constexpr Duration kMinLoadWindowTime = std::chrono::milliseconds(20);
+
 // What a call waits for at this machine.
 struct CallWait {
   MachineSet awaited_holders;  // That have not confirmed this rank's finished results.

@@ -1,12 +1,6 @@
 #include "dataplane/shard/data_shard.h"
 
 namespace hulmesh {
-namespace {
-
-// A stalled worker computes no rows, and must still show as busy.
-constexpr Duration kMaxUnreportedWaitTime = std::chrono::milliseconds(20);
-
-}  // namespace
 
 DataShard::DataShard(ShardContext context) : context_(std::move(context)) {
   context_.transport.SetStepRecordHandler(this);
@@ -147,7 +141,7 @@ bool DataShard::HasUrgentEvents() const {
 void DataShard::TakeEvents(std::vector<ShardEvent>& events) {
   expert_host_.RecordWaitTime();
   if (context_.computed_rows.row_count > 0 ||
-      context_.computed_rows.wait_time >= kMaxUnreportedWaitTime)
+      context_.computed_rows.wait_time >= kMinLoadWindowTime)
     events.emplace_back(std::exchange(context_.computed_rows, {}));
   std::ranges::move(context_.events, std::back_inserter(events));
   context_.events.clear();

@@ -98,20 +98,6 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   return true;
 }
 
-// Returns whether a quorum of etcd confirms that `member` has joined on the host of its record.
-bool HasFinishedMove(const StateDirectory& state_directory, const Deployment& deployment,
-                     int member) {
-  try {
-    // Only a member that has joined answers on its client port.
-    EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                        state_directory.GetCredentialsDirectory());
-    std::ignore = ReadDeploymentVersion(gateway);
-    return true;
-  } catch (const IoError&) {
-    return false;
-  }
-}
-
 }  // namespace
 
 void AssignEtcdMember(const StateDirectory& state_directory, int member) {
@@ -129,8 +115,9 @@ std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
         FindProcess(state_directory.GetEtcdPidPath(member))) {
       continue;
     }
+    // Its successor answers on the client port only after it has joined.
     if (HasEtcdData(state_directory, member) &&
-        !HasFinishedMove(state_directory, deployment, member)) {
+        !CompletesQuorumRead(state_directory, deployment, member)) {
       retained_members.push_back(member);
     } else {
       RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));

@@ -19,7 +19,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::chrono::seconds kResponseTimeout{1};
 constexpr std::chrono::milliseconds kFastResponseTimeout{400};
 constexpr std::chrono::seconds kLeaderChangeTimeout{5};
 
@@ -36,7 +35,7 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
   EtcdMemberHealth health{.member = member};
   try {
     EtcdConnection connection(deployment.GetEtcdClientAddress(member),
-                              state_directory.GetCredentialsDirectory(), kResponseTimeout);
+                              state_directory.GetCredentialsDirectory(), kConnectionTimeout);
     const nlohmann::json status = connection.Post("/v3/maintenance/status", "{}");
     health.member_id = status.at("header").at("member_id");
     health.is_leader = status.value("leader", "") == health.member_id;
@@ -50,22 +49,8 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
   return health;
 }
 
-// A read that needs a quorum passes from the member to its leader and back, and waits until the
-// member has applied all committed entries.
-bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment& deployment,
-                         int member, std::chrono::milliseconds timeout = kResponseTimeout) {
-  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                      state_directory.GetCredentialsDirectory(), timeout);
-  try {
-    std::ignore = ReadDeploymentVersion(gateway);
-  } catch (const IoError&) {
-    return false;
-  }
-  return true;
-}
-
-// Returns the mean duration of the syncs of the member's log that end within kResponseTimeout, or 0
-// if there are none or the member does not answer.
+// Returns the mean duration of the syncs of the member's log that end within kConnectionTimeout, or
+// 0 if there are none or the member does not answer.
 std::chrono::duration<double> MeasureSyncDuration(const StateDirectory& state_directory,
                                                   const Deployment& deployment, int member) {
   const auto parse_metric = [](const std::string& metrics, std::string_view suffix) {
@@ -75,9 +60,9 @@ std::chrono::duration<double> MeasureSyncDuration(const StateDirectory& state_di
   };
   try {
     EtcdConnection connection(deployment.GetEtcdClientAddress(member),
-                              state_directory.GetCredentialsDirectory(), kResponseTimeout);
+                              state_directory.GetCredentialsDirectory(), kConnectionTimeout);
     const std::string first_sample = connection.ReadResponseBody("/metrics");
-    std::this_thread::sleep_for(kResponseTimeout);
+    std::this_thread::sleep_for(kConnectionTimeout);
     const std::string second_sample = connection.ReadResponseBody("/metrics");
     const auto compute_increase = [&](std::string_view suffix) {
       return parse_metric(second_sample, suffix) - parse_metric(first_sample, suffix);
@@ -104,6 +89,18 @@ std::string DescribeQuorumFailure(const StateDirectory& state_directory,
 }
 
 }  // namespace
+
+bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment& deployment,
+                         int member, std::chrono::milliseconds timeout) {
+  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                      state_directory.GetCredentialsDirectory(), timeout);
+  try {
+    std::ignore = ReadDeploymentVersion(gateway);
+  } catch (const IoError&) {
+    return false;
+  }
+  return true;
+}
 
 std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,
                                              std::span<const int> members) {

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "io/state_directory.h"
+#include "operations/deployment/deployment.h"
+#include "operations/etcd/port_probe.h"
 
 namespace hulmesh {
 
@@ -18,6 +20,12 @@ struct EtcdMemberHealth {
 
   [[nodiscard]] bool IsHealthy() const { return error.empty(); }
 };
+
+// A read that needs a quorum passes from the member to its leader and back, and waits until the
+// member has applied all committed entries. The process must ignore SIGPIPE.
+[[nodiscard]] bool CompletesQuorumRead(const StateDirectory& state_directory,
+                                       const Deployment& deployment, int member,
+                                       std::chrono::milliseconds timeout = kConnectionTimeout);
 
 // Asks `members` in parallel. One that is paused or unreachable takes about 1 s.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,

@@ -23,7 +23,7 @@ void RequestEtcdElection(const StateDirectory& state_directory, const Deployment
         CheckSystemCall(memfd_create("identity", MFD_CLOEXEC), "create a file in memory"));
     CheckSystemCall(write(file.Get(), identity.data(), identity.size()), "write a certificate");
     EtcdConnection(deployment.GetEtcdPeerAddress(election.candidate), credentials,
-                   fmt::format("/proc/self/fd/{}", file.Get()), EtcdConnection::kTransferTimeout)
+                   EtcdConnection::kTransferTimeout, fmt::format("/proc/self/fd/{}", file.Get()))
         .PostRaftMessage(election.status.cluster_id, election.status.version,
                          EncodeRaftTimeoutNow(election.failed_leader_id, election.status));
   } catch (const std::exception& error) {

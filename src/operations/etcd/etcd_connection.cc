@@ -43,26 +43,13 @@ nlohmann::json ParseResponse(const TcpAddress& address, const httplib::Result& r
 
 EtcdConnection::EtcdConnection(TcpAddress address,
                                const std::filesystem::path& credentials_directory,
-                               std::chrono::milliseconds response_timeout)
+                               std::chrono::milliseconds response_timeout,
+                               const std::optional<std::filesystem::path>& identity_path)
     : address_(std::move(address)),
-      client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
-                                                   credentials_directory / kCertificateFileName,
-                                                   credentials_directory / kKeyFileName)) {
-  ConfigureClient(credentials_directory, response_timeout);
-}
-
-EtcdConnection::EtcdConnection(TcpAddress address,
-                               const std::filesystem::path& credentials_directory,
-                               const std::filesystem::path& identity_path,
-                               std::chrono::milliseconds response_timeout)
-    : address_(std::move(address)),
-      client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port, identity_path,
-                                                   identity_path)) {
-  ConfigureClient(credentials_directory, response_timeout);
-}
-
-void EtcdConnection::ConfigureClient(const std::filesystem::path& credentials_directory,
-                                     std::chrono::milliseconds response_timeout) {
+      client_(std::make_unique<httplib::SSLClient>(
+          address_.ip, address_.port,
+          identity_path.value_or(credentials_directory / kCertificateFileName),
+          identity_path.value_or(credentials_directory / kKeyFileName))) {
   Require<IoError>(client_->is_valid(), "cannot load the certificate and key in {}",
                    credentials_directory.native());
   client_->set_ca_cert_path(credentials_directory / kAuthorityFileName);

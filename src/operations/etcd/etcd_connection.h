@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "hulmesh/error.h"
@@ -21,13 +22,11 @@ class EtcdConnection {
  public:
   static constexpr std::chrono::milliseconds kTransferTimeout{3000};
 
+  // Presents the certificate and key in `identity_path`, or by default those of the credentials. A
+  // peer port accepts only a certificate that names the caller's address.
   EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
-                 std::chrono::milliseconds response_timeout = kTransferTimeout);
-  // Presents the certificate and key in `identity_path`. A peer port accepts only a certificate
-  // that names the caller's address.
-  EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
-                 const std::filesystem::path& identity_path,
-                 std::chrono::milliseconds response_timeout);
+                 std::chrono::milliseconds response_timeout = kTransferTimeout,
+                 const std::optional<std::filesystem::path>& identity_path = {});
   ~EtcdConnection();
 
   // After an exception, normally IoError, the effect of the request is unknown.
@@ -42,9 +41,6 @@ class EtcdConnection {
                        const std::string& message);
 
  private:
-  void ConfigureClient(const std::filesystem::path& credentials_directory,
-                       std::chrono::milliseconds response_timeout);
-
   TcpAddress address_;
   std::unique_ptr<httplib::SSLClient> client_;
 };

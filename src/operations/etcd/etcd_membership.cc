@@ -88,7 +88,7 @@ std::vector<std::string> WriteMemberIdentity(const StateDirectory& state_directo
 EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deployment& deployment,
                              int member, int peer) {
   return {deployment.GetEtcdPeerAddress(peer), state_directory.GetCredentialsDirectory(),
-          GetMemberIdentityPath(state_directory, member), EtcdConnection::kTransferTimeout};
+          EtcdConnection::kTransferTimeout, GetMemberIdentityPath(state_directory, member)};
 }
 
 std::map<int, json> QueryPeers(const StateDirectory& state_directory, const Deployment& deployment,

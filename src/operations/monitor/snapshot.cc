@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/library/cluster_requests.h"
+#include "control/commit/etcd_call.h"
 #include "io/clock.h"
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
@@ -18,14 +19,13 @@ namespace hulmesh {
 namespace {
 
 constexpr Timeout kMaxEtcdAnswerAge{1};  // At the first query.
-constexpr Timeout kEtcdTimeout{3};       // Outlasts etcd's election of a leader.
 constexpr auto kEtcdPollInterval = std::chrono::milliseconds(50);
 
 // Replaces `status` with later ones until the root has a recent answer from etcd. Returns the
 // problem if it gets none, and otherwise an empty string.
 std::string CheckEtcdThroughRoot(internal::ClusterRequests& requests, Timeout timeout,
                                  ClusterStatus& status) {
-  const Timeout etcd_timeout = std::min(timeout, kEtcdTimeout);
+  const Timeout etcd_timeout = std::min<Timeout>(timeout, EtcdCall::kTimeout);
   const Time start = ReadClock();
   for (Time query_time = start;;) {
     const std::optional<double> age_seconds = status.etcd_answer_age_seconds;
