@@ -30,10 +30,7 @@ std::size_t RateLimiter::GetBudget(std::size_t queued_bytes, Time now) {
   if (queued_bytes == 0) return 0;
   if (bucket.IsUnlimited()) return kMaxBudgetBytes;
   // Half a batch suffices, so that the links of a process come to share their wake-ups.
-  if (bucket.credit_bytes <
-      std::min(static_cast<double>(queued_bytes), bucket.ConvertToBytes(kBatch / 2))) {
-    return 0;
-  }
+  if (bucket.credit_bytes < GetRequiredCredit(kBatch / 2)) return 0;
   return static_cast<std::size_t>(
       std::min(std::ceil(bucket.credit_bytes), double{kMaxBudgetBytes}));
 }
@@ -49,9 +46,7 @@ Time RateLimiter::GetNextTransmitTime() const {
   if (backlog_bytes_ == 0) return kNever;
   Bucket& bucket = *bucket_;
   const std::lock_guard lock(bucket.mutex);
-  const double missing_bytes =
-      std::min(static_cast<double>(backlog_bytes_), bucket.ConvertToBytes(kBatch)) -
-      bucket.credit_bytes;
+  const double missing_bytes = GetRequiredCredit(kBatch) - bucket.credit_bytes;
   if (bucket.IsUnlimited() || missing_bytes <= 0) return bucket.update_time;
   // The extra nanosecond covers rounding errors in the credit.
   return bucket.update_time +
@@ -61,6 +56,11 @@ Time RateLimiter::GetNextTransmitTime() const {
 
 void RateLimiter::SetBacklog(std::size_t byte_count) {
   bucket_->backlog_bytes += byte_count - std::exchange(backlog_bytes_, byte_count);
+}
+
+double RateLimiter::GetRequiredCredit(Duration batch_time) const {
+  if (is_urgent_) return 1;
+  return std::min(static_cast<double>(backlog_bytes_), bucket_->ConvertToBytes(batch_time));
 }
 
 double RateLimiter::Bucket::ConvertToBytes(Duration duration) const {

@@ -33,6 +33,9 @@ class RateLimiter {
   void ShareBucket(const RateLimiter& other) { bucket_ = other.bucket_; }
 
   void SetRate(double bytes_per_second, Time now);
+  // While the next record is urgent, it waits only for the record in transmission, as on a real
+  // wire, and not for the credit of a batch.
+  void SetUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
   // Returns the budget of the next frame, or 0 if the link should wait. The frame may exceed the
   // budget by one record. Call it whenever `queued_bytes` may have changed, also to 0.
@@ -56,9 +59,12 @@ class RateLimiter {
 
   // Requires the bucket's lock.
   void SetBacklog(std::size_t byte_count);
+  // Returns the credit that the next frame waits for. Requires the bucket's lock.
+  [[nodiscard]] double GetRequiredCredit(Duration batch_time) const;
 
   std::shared_ptr<Bucket> bucket_ = std::make_shared<Bucket>();
   std::size_t backlog_bytes_ = 0;
+  bool is_urgent_ = false;
 };
 
 }  // namespace hulmesh

@@ -60,6 +60,17 @@ TEST(RateLimiterTest, WakesForOneBatchOrTheWholeBacklog) {
   EXPECT_GE(limiter.GetBudget(100, limiter.GetNextTransmitTime()), 100U);
 }
 
+TEST(RateLimiterTest, UrgentRecordWaitsOnlyForTheRecordInTransmission) {
+  RateLimiter limiter(kRate, 0s);
+  limiter.RecordTransmission(limiter.GetBudget(kLargeBacklog, 0s) + 500);
+  limiter.SetUrgent(true);
+  EXPECT_EQ(limiter.GetBudget(kLargeBacklog, 400us), 0U);
+  EXPECT_NEAR(limiter.GetNextTransmitTime().count(), 501e3, 10);
+  EXPECT_NEAR(limiter.GetBudget(kLargeBacklog, 600us), 100, 1);
+  limiter.SetUrgent(false);
+  EXPECT_EQ(limiter.GetBudget(kLargeBacklog, 600us), 0U);
+}
+
 TEST(RateLimiterTest, NeverLeadsAnIdealWireByMoreThanTheBurst) {
   std::mt19937 random(1);
   RateLimiter limiter(kRate, 0s);

@@ -86,6 +86,8 @@ std::size_t Node::HandleLinkBytes(Port port, ByteView bytes, Time now) {
 
 std::size_t Node::GetQueuedBytes(Port port) const { return parts_->transport.GetQueuedBytes(port); }
 
+bool Node::HasUrgentRecord(Port port) const { return parts_->transport.HasUrgentRecord(port); }
+
 Frame Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
   const Frame frame = parts_->transport.FillFrame(port, budget_bytes);
   if (frame.size > 0) parts_->monitor.RecordSend(port, now);
@@ -288,6 +290,8 @@ StepProgress Node::GetStepProgress() const { return parts_->shards.GetInlineShar
 bool Node::HasStepInFlight() const {
   return parts_->exchange.HasActiveSource() || parts_->shards.GetInlineShard().HasStepInFlight();
 }
+
+bool Node::HasUrgentTraffic() const { return parts_->transport.HasUrgentTraffic(); }
 
 std::size_t Node::GetInlineTokenCount() const {
   return parts_->shards.GetInlineShard().GetOpenTokenCount();

@@ -129,6 +129,7 @@ class Node final : public LinkEndpoint {
   void HandleLinkDown(Port port, Time now) override;
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) override;
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override;
+  [[nodiscard]] bool HasUrgentRecord(Port port) const override;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now) override;
   void SetCacheBypass(Port port, bool bypasses_cache) override;
   void SendPadding(Port port, std::size_t size) override;
@@ -167,6 +168,8 @@ class Node final : public LinkEndpoint {
   [[nodiscard]] StepProgress GetStepProgress() const;
   // True if this machine has tokens in flight, as a source or as a relay.
   [[nodiscard]] bool HasStepInFlight() const;
+  // As in Transport.
+  [[nodiscard]] bool HasUrgentTraffic() const;
   // The part of NodeStatus::open_token_count that is never out of date.
   [[nodiscard]] std::size_t GetInlineTokenCount() const;
   // True if the planes have lately reported tokens in flight.

@@ -48,6 +48,9 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override {
     return transport_.GetQueuedBytes(port);
   }
+  [[nodiscard]] bool HasUrgentRecord(Port port) const override {
+    return transport_.HasUrgentRecord(port);
+  }
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time /*now*/) override {
     return transport_.FillFrame(port, budget_bytes);
   }

@@ -130,7 +130,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     const StepProgress progress = node_.GetStepProgress();
     next_round_time_ = batching_.FinishRound(link_bytes, start, progress);
     links_.FinishRound(link_bytes, next_round_time_ - start);
-    is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
+    const bool may_batch = !node_.HasUrgentTraffic();
+    is_periodic_ =
+        may_batch && next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
     contention_.RecordStall(poller_.TakeStallTime(), start);
     const std::size_t open_bytes = node_.GetInlineTokenCount() * config_.GetResultRowBytes();
     const bool expects_input = polling_.ExpectsInputAfter(
@@ -144,6 +146,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     if (has_client_backlog_) next_round_time_ = start;
     next_round_time_ = std::max(
         next_round_time_, batching_.GetPipelinedRoundTime(link_bytes, start, progress, open_bytes));
+    if (!may_batch) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start, node_.HasBusyPlanes());
   }
 

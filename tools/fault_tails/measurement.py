@@ -101,7 +101,8 @@ def measure_fault(
         status = cluster.get_status()
         stop_jobs(cluster, jobs)
         job_passes = {job.name: cluster.read_passes(job) for job in jobs}
-        all_passes = [record for job in (*jobs, LARGE_JOB) for record in cluster.read_passes(job)]
+        large_passes = cluster.read_passes(LARGE_JOB)
+    all_passes = sum(job_passes.values(), large_passes)
     return {
         "jobs": {
             name: summarize_times(passes, baseline_start, fault_start, fault_end)
@@ -110,6 +111,7 @@ def measure_fault(
         "max_step_seconds_by_machine": find_max_steps(
             job_passes[jobs[0].name], cluster.fault_starts
         ),
+        "large_job_pass_seconds": [record.end_time - record.start_time for record in large_passes],
         "summary": {
             "verified_count": sum(record.verified_count for record in all_passes),
             "refused_count": sum(record.refused_count for record in all_passes),

@@ -18,6 +18,8 @@ class LinkEndpoint {
   [[nodiscard]] virtual std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) = 0;
   // Returns the bytes that wait for the connection; 0 means that FillFrame would produce nothing.
   [[nodiscard]] virtual std::size_t GetQueuedBytes(Port port) const = 0;
+  // Returns whether the next frame starts with a record that must not wait for a batch.
+  [[nodiscard]] virtual bool HasUrgentRecord(Port port) const = 0;
   // Returns one frame, valid until any endpoint is called on this thread, or none for an empty
   // queue. The frame holds at least one record and exceeds `budget_bytes` by at most one record.
   [[nodiscard]] virtual Frame FillFrame(Port port, std::size_t budget_bytes, Time now) = 0;

@@ -28,6 +28,7 @@ struct StepStream {
   std::list<StepStream>::iterator position;
   std::array<StepLinkLoad, kPortCount> loads;
   bool predates_slowdown = false;  // A link of this machine lost capacity while it was open.
+  std::size_t record_count = 0;    // Queued so far, on all links.
 };
 
 // In descending priority. kStep includes the backups of a step's results.

@@ -138,15 +138,25 @@ void Transport::SendRouted(Channel channel, MachineId destination, std::span<con
 void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,
                                std::uint16_t priority, RecordParts parts,
                                const HashedBytes& payload) {
+  const bool is_urgent =
+      !large_step_jobs_.empty() && std::ranges::count(large_step_jobs_, stream.tag.job) == 0;
+  records_since_urgent_count_ = is_urgent ? 0 : records_since_urgent_count_ + 1;
   Enqueue(port,
           {.traffic_class = TrafficClass::kStep,
            .category = category,
            .allows_detour = true,
+           .wakes_receiver = is_urgent,
            .priority = priority,
            .stream = &stream},
           parts, payload);
   std::size_t& peak = stream.loads[port].peak_queue_bytes;
   peak = std::max(peak, links_[port].queue.GetByteCount());
+  if (++stream.record_count == kLargeStepRecordCount) large_step_jobs_.push_back(stream.tag.job);
+}
+
+bool Transport::HasUrgentRecord(Port port) const {
+  const LinkQueue& queue = links_[port].queue;
+  return !queue.IsEmpty() && queue.GetFrontAttributes().wakes_receiver;
 }
 
 void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
@@ -164,6 +174,8 @@ StepStream& Transport::OpenStream(const StepTag& tag) {
 
 void Transport::CloseStream(StepStream& stream) {
   for (Link& link : links_) link.queue.RemoveStream(stream);
+  if (stream.record_count >= kLargeStepRecordCount)
+    large_step_jobs_.erase(std::ranges::find(large_step_jobs_, stream.tag.job));
   streams_.erase(stream.position);
   ++closed_stream_generation_;
 }

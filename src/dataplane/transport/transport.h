@@ -60,6 +60,10 @@ class StepRecordHandler {
 // Messages of other epochs are dropped.
 class Transport {
  public:
+  // A step is large once this machine has queued this many of its records. While one is open, the
+  // records of jobs without a large step are *urgent*. Measurements: journal/job-isolation.md.
+  static constexpr std::size_t kLargeStepRecordCount = 256;
+
   // The references must outlive the transport.
   Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener);
 
@@ -91,14 +95,19 @@ class Transport {
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
   void CloseStream(StepStream& stream);
 
-  // These four have the contracts of the LinkEndpoint methods with the same names.
+  // These five have the contracts of the LinkEndpoint methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
+  [[nodiscard]] bool HasUrgentRecord(Port port) const;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes);
   void SetCacheBypass(Port port, bool bypasses_cache) {
     links_[port].queue.SetCacheBypass(bypasses_cache);
   }
 
+  // True if one of the latest kLargeStepRecordCount step records was urgent.
+  [[nodiscard]] bool HasUrgentTraffic() const {
+    return records_since_urgent_count_ < kLargeStepRecordCount;
+  }
   [[nodiscard]] Epoch GetEpoch() const { return epoch_; }
   // Returns the epoch from which this machine has been a member, if it is one.
   [[nodiscard]] Epoch GetAdmissionEpoch() const { return admission_epoch_; }
@@ -176,7 +185,9 @@ class Transport {
   std::vector<std::uint8_t> view_costs_;   // Empty unless a link of the latest view is slow.
   std::optional<PathTree> view_paths_;     // By those costs, and computed on first use.
   std::vector<Detour> detours_;
-  std::list<StepStream> streams_;               // In the order of their opening.
+  std::list<StepStream> streams_;       // In the order of their opening.
+  std::vector<JobId> large_step_jobs_;  // One for each open large step.
+  std::uint64_t records_since_urgent_count_ = kLargeStepRecordCount;
   std::uint64_t closed_stream_generation_ = 0;  // Changes when StepStream pointers become invalid.
   std::deque<LocalMessage> local_messages_;
 };

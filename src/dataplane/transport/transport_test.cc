@@ -63,6 +63,30 @@ TEST(TransportTest, SharesLinkEquallyAmongJobs) {
   }
 }
 
+TEST(TransportTest, RecordsAreUrgentOnlyBesideAnOpenLargeStepOfAnotherJob) {
+  TestNetwork network({3, 1, 1});
+  Transport& sender = *network.machines[0].transport;
+  const auto send_large_step = [&] {
+    for (std::size_t count = 0; count < Transport::kLargeStepRecordCount; ++count)
+      SendTerm(network, 0, 0, 0, /*job=*/1);
+  };
+  const auto is_next_term_urgent = [&](JobId job) {
+    network.DeliverFrames();
+    SendTerm(network, 1, 0, 0, job);
+    return sender.HasUrgentRecord(0);
+  };
+  EXPECT_FALSE(is_next_term_urgent(2));
+  send_large_step();
+  EXPECT_FALSE(is_next_term_urgent(1));
+  EXPECT_FALSE(sender.HasUrgentTraffic());
+  EXPECT_TRUE(is_next_term_urgent(2));
+  EXPECT_TRUE(sender.HasUrgentTraffic());
+  send_large_step();  // The open step of job 2 is idle.
+  EXPECT_FALSE(sender.HasUrgentTraffic());
+  sender.CloseStream(*network.machines[0].FindOrOpenStream({.job = 1}));
+  EXPECT_FALSE(is_next_term_urgent(2));
+}
+
 TEST(TransportTest, SendsBackupsInTheTurnsOfTheirJobAndBeforeItsTokens) {
   TestNetwork network({3, 1, 1});
   Transport& sender = *network.machines[0].transport;

@@ -17,6 +17,8 @@ class EmulatedWire final : public LinkChannel {
 
   // As in RateLimiter::ShareBucket.
   void ShareRate(const EmulatedWire& other) { limiter_.ShareBucket(other.limiter_); }
+  // As in RateLimiter::SetUrgent.
+  void SetUrgent(bool is_urgent) { limiter_.SetUrgent(is_urgent); }
   // See link_fault.h. Returns false if the connection has lost bytes and must be replaced.
   [[nodiscard]] bool SetFraction(double fraction, Time now);
   [[nodiscard]] bool IsCut() const { return is_cut_; }
