@@ -104,6 +104,18 @@ def test_job_without_model_id_fails_one_step_and_continues_with_the_new_model():
         assert_results_equal(client.exchange(batches), batches, expert_fn=run_negating_expert)
 
 
+def test_successor_of_a_worker_that_has_missed_an_update_fails_no_step():  # JB300
+    flags = _FLAGS | {"placement": [[0, 1, 0, 1]]}
+    with start_small_cluster("2x1x1", **flags) as cluster, UpdatableWorker(cluster, [1]) as worker:
+        client, batches = worker.client, make_batches(worker.client, 8)
+        with UpdatableWorker(cluster, [0]):
+            worker.update("v2")
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_negating_expert)
+        with cluster.connect([0], expert_fn=run_negating_expert, model_id="v2"):
+            client.apply_placement([[0, 1, -1, -1]])
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_negating_expert)
+
+
 def test_step_that_a_peer_has_begun_before_the_change_fails():
     with (
         start_small_cluster("2x1x1", **_FLAGS) as cluster,

@@ -118,7 +118,8 @@ WorkerSnapshot WorkerManager::MakeSnapshot() const {
   snapshot.connection = worker_->connection;
   snapshot.client = worker_->client;
   snapshot.model_hash = HashModelId(record.client.model_id);
-  snapshot.change_position = worker_->change_position;
+  // An id names the weights, so `model_hash` decides, whatever the predecessor had.
+  if (record.client.model_id.empty()) snapshot.change_position = worker_->change_position;
   snapshot.attach_time = worker_->attach_time;
   snapshot.is_loading = worker_->loader.IsLoading();
   snapshot.holds_current_experts = worker_->loader.HoldsCurrentExperts();
