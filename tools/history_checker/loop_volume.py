@@ -33,7 +33,7 @@ class LoopVolume:
         subprocess.run(["mount", "-o", "loop", self._image, self.mount_point], check=True)
 
     def drop_unsynced_writes(self) -> None:
-        """Recovers the file system as after a power loss. No process may have it open."""
+        """Recovers the file system as after a power loss. Open files of it get EIO."""
         if not self.mount_point.is_mount():
             raise OSError(f"{self.mount_point} is not mounted")
         descriptor = os.open(self.mount_point, os.O_RDONLY)
@@ -42,8 +42,9 @@ class LoopVolume:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
         finally:
             os.close(descriptor)
-        subprocess.run(["umount", self.mount_point], check=True)
-        # Another mount namespace may keep the stopped file system alive, and its image with it.
+        # The watchdog of a killed etcd member or another mount namespace may keep the stopped file
+        # system alive, and its image with it.
+        subprocess.run(["umount", "--lazy", self.mount_point], check=True)
         copy = self._image.with_suffix(".copy")
         subprocess.run(["cp", "--sparse=always", self._image, copy], check=True)
         copy.rename(self._image)
