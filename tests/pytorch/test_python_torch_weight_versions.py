@@ -377,7 +377,7 @@ def test_restarted_process_needs_the_version_of_the_others(scaled_logits, tmp_pa
         run_model_ranks(cluster, check_rank, version_directory=tmp_path)
 
 
-def test_process_that_missed_an_update_serves_no_term(scaled_logits):
+def test_process_that_missed_an_update_serves_no_term_and_fails_no_later_one(scaled_logits):
     def check_rank(rank, model, barrier):
         barrier()
         if rank == 0:
@@ -392,8 +392,21 @@ def test_process_that_missed_an_update_serves_no_term(scaled_logits):
             cluster.inject_fault("restart", machine=2)
             wait_for_member_count(cluster, 3)
             wait_until(lambda: cluster.get_status()["absent_workers"] == [])
+            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
             assert all(torch.equal(compute_logits(model), expected) for _ in range(20))
             assert_logits_are_close(expected, scaled_logits)
+        barrier()
+        if rank == 2:
+            wait_until(lambda: cluster.get_status()["failed_step_count"])  # The others' JOIN.
+            with (
+                pytest.raises(hulmesh.Error, match="replaced without it"),
+                model.expert_parallelism.update_experts(1),
+            ):
+                pytest.fail("the process with the old version has entered the update")
+        else:
+            for factor in (-0.5, -2):
+                scale_experts(model, factor)
+            assert torch.equal(compute_logits(model), expected)
 
     with start_model_cluster(3, REPLICATED_ROW) as cluster:
         run_model_ranks(cluster, check_rank, create_models(3))

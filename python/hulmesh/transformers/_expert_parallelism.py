@@ -184,7 +184,9 @@ class ExpertParallelism:
             undo.callback(worker.close, wait=False)
             group = self._connect_rank(world=range(size), group_name=job_id, model_id=job_id)
             undo.pop_all()
-        self._state = ServingState(worker, group, experts, is_restarted)
+        self._state = ServingState(
+            worker, group, experts, is_restarted, lambda: self.close(wait=False)
+        )
         self._cleanup.callback(self._disconnect)
         if not is_movable:  # The placement may have changed while the experts were read.
             experts.load_experts(rank, read_rank_experts(worker, rank, self._timeout))

@@ -11,6 +11,7 @@ from hulmesh._client_gradients import run_experts
 from hulmesh.client import Client
 from hulmesh.errors import (
     Error,
+    FailureReason,
     IterationFailed,
     OutcomeUnknown,
     RankLost,
@@ -24,6 +25,7 @@ from hulmesh.transformers._weights import ExpertKey, format_key
 
 _STEP_ERRORS = (IterationFailed, OutcomeUnknown, RankLost, StepFailed, TokensRefused)
 _DIGEST_BYTE_COUNT = 32
+_MAXIMUM_LABEL = 2**62  # Above those of make_label, even less a count.
 # An integer travels as the BF16 value with these bits added: 1 or more, which a combine preserves.
 _ZERO_BITS = 0x3F80
 
@@ -48,6 +50,21 @@ def compare_values(client: Client, *values: object) -> int:
     step = client.exchange({}, label=make_label(*values)).step
     assert step is not None
     return step
+
+
+def has_reason(error: BaseException | None, reason: FailureReason) -> bool:
+    return isinstance(error, StepFailed) and error.reason == reason
+
+
+def find_maximum_if_unequal(client: Client, count: int) -> int | None:
+    """Takes a step, and returns the highest `count` of all ranks, or None if all pass the same."""
+    try:
+        client.exchange({}, label=_MAXIMUM_LABEL - count)
+    except StepFailed as failure:
+        if failure.reason != FailureReason.MISMATCH or failure.minimum_label < _MAXIMUM_LABEL // 2:
+            raise
+        return _MAXIMUM_LABEL - failure.minimum_label
+    return None
 
 
 def submit_layer(

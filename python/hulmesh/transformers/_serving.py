@@ -21,6 +21,8 @@ from hulmesh.transformers._group_steps import (
     append_hint,
     collect_digests,
     compare_values,
+    find_maximum_if_unequal,
+    has_reason,
     make_label,
     submit_layer,
 )
@@ -57,14 +59,20 @@ def repeat_after_restart(call: Callable[[], _Result], timeout: float) -> _Result
 class ServingState:
     """`client` is the worker, and a job of its own, so no process waits for the steps of another.
     `group` belongs to the job of all processes. `is_restarted` means that an earlier process had
-    this rank in that job."""
+    this rank in that job. `disconnect` closes the model."""
 
     def __init__(
-        self, client: Client, group: Client, experts: LocalExperts, is_restarted: bool
+        self,
+        client: Client,
+        group: Client,
+        experts: LocalExperts,
+        is_restarted: bool,
+        disconnect: Callable[[], None],
     ) -> None:
         self.client = client
         self.group = group
         self._experts = experts
+        self._disconnect = disconnect
         self._candidate = experts.weights.version  # Of the latest update.
         self._update_index = -1  # Of the latest update, also if it has failed.
         self._needs_update_index = is_restarted
@@ -113,9 +121,7 @@ class ServingState:
             old_version, self._candidate = weights.version, weights.version
             try:
                 with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
-                    barrier_index = self._enter_update(scope) + 1
-                    with append_hint(VERSION_HINT):
-                        step = compare_values(self.group, "update", old_version.name)
+                    barrier_index, step = self._begin_update(scope)
                     with self._stage_writes():
                         yield
                     changed = self._experts.take_staged_experts()
@@ -134,9 +140,37 @@ class ServingState:
             pass
         weights.delete_version(old_version)
 
+    def _begin_update(self, scope: contextlib.ExitStack) -> tuple[int, int]:
+        """Returns the index of the update's final barrier, and the step in which the processes have
+        compared their versions. Those with an older version than another process leave first."""
+        version = self._experts.weights.version
+        while True:
+            has_entered = False
+            try:
+                with contextlib.ExitStack() as attempt:
+                    index = self._enter_update(attempt)
+                    has_entered = True
+                    with append_hint(VERSION_HINT):
+                        step = compare_values(self.group, "update", version.name)
+                    scope.push(attempt.pop_all())
+                    return index + 1, step
+            except IterationFailed as error:
+                if not has_entered or not has_reason(error.__cause__, FailureReason.MISMATCH):
+                    raise
+                maximum_count = find_maximum_if_unequal(self.group, version.update_count)
+                if maximum_count is None:
+                    raise
+                if maximum_count > version.update_count:
+                    self._disconnect()
+                    raise Error(
+                        f"this process has version={version.name!r}, which the others have "
+                        "replaced without it, and has disconnected; restart it with their version="
+                    ) from error
+
     def _enter_update(self, scope: contextlib.ExitStack) -> int:
         """Pairs this update only with the others' of the same index, so a late process fails those
         that it has missed. Returns its iteration's index. The next one is for its final barrier."""
+        retry_deadline = time.monotonic() + self.group._timeout / 2
         while True:
             index = 2 * self._update_index
             # A process that is lost later keeps its version, and may have an expert's only copy.
@@ -146,6 +180,10 @@ class ServingState:
             try:
                 scope.enter_context(iteration)
             except IterationFailed as error:
+                # The others' entry can announce this process's return before it has made the call.
+                is_join = has_reason(error.__cause__, FailureReason.JOIN)
+                if is_join and time.monotonic() < retry_deadline:
+                    continue
                 if not self._needs_update_index or error.next_index == index:
                     raise
                 self._update_index = (error.next_index + 1) // 2

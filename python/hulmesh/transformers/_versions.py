@@ -70,6 +70,7 @@ class Version:
     digests: Digests
     step: int = 0
     expert_steps: dict[ExpertKey, int] = dataclasses.field(default_factory=dict)
+    update_count: int = 0  # It orders versions. Unlike `step`, it continues on another cluster.
 
     def apply_update(self, digests: Mapping[ExpertKey, str | None], step: int) -> "Version":
         """Returns the version in which experts have `digests`. None stands for the initial one."""
@@ -78,7 +79,7 @@ class Version:
             key: self.expert_steps[key] if each == self.digests.get(key) else step
             for key, each in entries.items()
         }
-        return Version(self.base_id, entries, step, steps)
+        return Version(self.base_id, entries, step, steps, self.update_count + 1)
 
     @functools.cached_property
     def name(self) -> str:
@@ -122,12 +123,12 @@ class VersionDirectory:
                 f"version={name!r} is absent; {self._path} has the versions {list(latest_paths)}"
             )
         try:
-            step, entries = json.loads(latest_paths[name].read_bytes())
+            step, update_count, entries = json.loads(latest_paths[name].read_bytes())
             digests = {(layer, expert): digest for layer, expert, digest, _ in entries}
             steps = {(layer, expert): each for layer, expert, _, each in entries}
         except (OSError, TypeError, ValueError) as error:
             raise InvalidArgument(f"{latest_paths[name]} cannot be read: {error}") from None
-        version = Version(base_id, digests, step, steps)
+        version = Version(base_id, digests, step, steps, update_count)
         if version.name != name:
             raise InvalidArgument(f"version={name!r} is no update of model_id={base_id!r}")
         return version
@@ -147,7 +148,8 @@ class VersionDirectory:
     def write_manifest(self, version: Version) -> None:
         """Also makes the names of this process's earlier files durable."""
         entries = [(*key, each, version.expert_steps[key]) for key, each in version.digests.items()]
-        self._write_file(version.get_file_name(), json.dumps([version.step, entries]).encode())
+        content = json.dumps([version.step, version.update_count, entries])
+        self._write_file(version.get_file_name(), content.encode())
         descriptor = os.open(self._path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
