@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -13,7 +14,6 @@
 #include <future>
 #include <optional>
 
-#include "base/huge_pages.h"
 #include "base/types.h"
 #include "io/clock.h"
 #include "io/file_descriptor.h"
@@ -119,9 +119,10 @@ double MeasureCopies(int thread_count, std::size_t buffer_bytes) {
 // would.
 double MeasureDisk(const std::string& directory) {
   // Like a node's, the memory is physically contiguous, which can double the rate.
+  constexpr std::size_t kHugePageBytes = 2 << 20;
   struct alignas(kHugePageBytes) Block : std::array<std::uint8_t, 2 * kHugePageBytes> {};
   const auto block = std::make_unique_for_overwrite<Block>();
-  AdviseHugePages(*block);
+  madvise(block.get(), sizeof(Block), MADV_HUGEPAGE);
   std::ranges::generate(*block, [state = 1U]() mutable { return (state *= 2654435761U) >> 24U; });
   std::array<FileDescriptor, kDiskThreadCount> files;
   for (FileDescriptor& file : files) {
