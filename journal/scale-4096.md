@@ -31,6 +31,22 @@ With all changes (1c7d070a), three runs of 6 steps on 32 idle cores. Unlike the 
 
 The three changes were not measured apart at this size. The start is faster than the limit below, which was estimated from the earlier CPU time.
 
+The cases themselves (`scale/16x16x16/4/kill`, commit 0c95d9e5), alternately with 0.4.0 on 32 idle cores without AVX-512:
+
+| | 0.4.0 | 0c95d9e5 |
+|---|---|---|
+| `up`, s | Failed after 120, 23.3, 21.1 | 8.3, 8.1, 7.4 |
+| MB a node | -, 7.73, 7.82 | 5.26, 5.26, 5.13 |
+| Median step, s | -, 3.34, 2.40 | 1.78, 1.96, 2.35 |
+| The first step over it | -, 1.0, 1.0 | 1.3, 1.2, 1.0 |
+| The step with the kill over it | -, 2.1, 2.6 | 3.3, 2.8, 7.0 |
+| Epochs | -, 6, 6 | 2, 2, 2 |
+| CPU time of a record hop over that of 8x8x8 | -, 2.0, 1.4 | 1.1, 1.25, 1.9 |
+| Control bytes a machine and step; on 8x8x8 | -, 40,506, 35,748; 332-344 | 10,166, 9,237, 13,528; 361-376 |
+
+So the kill's step misses its goal of twice the median there. One run on a host with AVX-512 had 1.4, and 12x12x12 had 1.5. I have not found the cause of the difference.
+With other programs on the host (a load average of 200), thousands of links fell silent during the start and many machines read etcd: `up` took 27 s in one run. Another, whose log was lost, had not ended after 75 s.
+
 ### Where the time goes
 
 The start of 16x16x16 in that version, from timestamps in each node. Up to serving, a node computed for 0.16 s and waited 13.3 s for a CPU.
@@ -120,7 +136,9 @@ Fault campaigns (`simulate --torus SHAPE --campaign A-B`) found no violation in 
 
 ## What stands in the way
 
-- **Control bytes.** An idle link sends heartbeats, about 750 bytes a second for a machine on 12x12x12, and 128 nodes on a core make a step 18 times as long as on 8x8x8. That explains about 2,200 of the 5,775 bytes; I have not found the rest. 12x12x12 has 801.
+- **Control bytes.** An idle link sends heartbeats, about 750 bytes a second for a machine on 12x12x12, and 128 nodes on a core make a step 18 times as long as on 8x8x8. That explains about 2,200 of the 5,775 bytes. 12x12x12 has 801.
+  A count by message type on 16 machines of 16x16x16 found the rest. In 12 s with two steps, a machine sent 16.5 kB of experts' counts for the monitoring, 8.2 kB of routed job messages, 2.2 kB of heartbeats and 1.6 kB of telemetry.
+  I had expected floods of false suspicions, but no link was reported as unresponsive. Sending only the nonzero counts was not built: a machine has picked most experts after some tens of steps, so only short runs would gain.
 - **A kill** costs each machine about 3 ms on 12x12x12: it searches the component, and rebuilds the view, the graph and three trees. All are linear, and only incremental versions would be cheaper.
 - **Monitoring.** For 2 minutes after a status query, the root collects the counts of all experts after each step: 3.6 kB a machine on 12x12x12 with 864 experts.
 - **A client for each rank** is not measured at this size. The root's checks of an attachment still look up the client of every rank in a list.
