@@ -37,6 +37,10 @@ inline constexpr Duration kNormalSchedulingDelay = std::chrono::milliseconds(100
 inline constexpr Duration kClientHeartbeatInterval = std::chrono::milliseconds(150);
 static_assert(kSilenceTimeout > 4 * kClientHeartbeatInterval);
 
+// An event loop ignores its sockets for this long at most, so a link's kernel queue must cover it.
+inline constexpr Duration kMaxBatchingDelay = std::chrono::milliseconds(20);
+// A status may rest on observations of this age.
+inline constexpr Duration kMaxStatusAge = std::chrono::seconds(1);
 // Receipts, counts and step summaries that arise within this time share a message.
 inline constexpr Duration kNoticeInterval = std::chrono::milliseconds(100);
 // The root delays a write that is not urgent by this much at most, so that later ones share it. A

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "dataplane/api/step_progress.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 
@@ -35,7 +36,6 @@ class BatchingPolicy {
 
   // A delay that collects more than this per link saves no further CPU time.
   static constexpr double kSufficientBatchBytes = 128 << 10;
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
   // Faster links than the CPUs can fill are never busy. A CPU receives and sends about this many
   // bytes a second, and small steps stay below the light utilization of it.
@@ -60,8 +60,8 @@ class BatchingPolicy {
       : link_bytes_per_second_(link_bytes_per_second),
         nodes_per_cpu_(nodes_per_cpu),
         busy_delay_(std::min<Seconds>(kMaxBusyDelay, nodes_per_cpu * kBusyDelayPerNodeOfCpu)),
-        max_delay_(
-            std::min<Seconds>(emulates_links ? kMaxDelay : kMaxRealLinkDelay, 2 * busy_delay_)) {}
+        max_delay_(std::min<Seconds>(emulates_links ? kMaxBatchingDelay : kMaxRealLinkDelay,
+                                     2 * busy_delay_)) {}
 
   void SetLinkRate(double bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
 

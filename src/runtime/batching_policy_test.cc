@@ -42,7 +42,7 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
   EXPECT_GT(get_delay(500ms, 1s), 5ms);
   EXPECT_EQ(get_delay(1s, 1s), 0ms);
   EXPECT_LT(get_delay(5ms, 10ms), 1ms);
-  EXPECT_LE(get_delay(500s, 1000s), BatchingPolicy::kMaxDelay);
+  EXPECT_LE(get_delay(500s, 1000s), kMaxBatchingDelay);
 }
 
 TEST(BatchingPolicyTest, DelaysSmallRoundOnlyWithManyOpenTokensInTheMiddleOfAStep) {

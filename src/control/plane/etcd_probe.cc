@@ -1,18 +1,19 @@
 #include "control/plane/etcd_probe.h"
 
+#include "protocol/limits.h"
+
 namespace hulmesh {
 namespace {
 
 // Between the ranges of the control plane's other calls.
 constexpr std::uint64_t kFirstRequestId = std::uint64_t{1} << 61U;
-constexpr Duration kMinInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
 EtcdProbe::EtcdProbe(EtcdSender send_request) : call_(std::move(send_request), kFirstRequestId) {}
 
 void EtcdProbe::Refresh(Time now) {
-  if (call_.IsBusy() || (answer_time_ && now < *answer_time_ + kMinInterval)) return;
+  if (call_.IsBusy() || (answer_time_ && now < *answer_time_ + kMaxStatusAge / 2)) return;
   call_.Start({}, now);
 }
 

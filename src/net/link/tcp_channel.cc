@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "io/clock.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr double kMinKernelQueueBytes = 16 << 10;
 constexpr double kMaxKernelQueueBytes = 256 << 10;
-// Both cover the longest batching delay of the event loop.
-constexpr Duration kEmulatedKernelQueueTime = std::chrono::milliseconds(20);
+// Covers the longest batching delay of the event loop on real links.
 constexpr Duration kKernelQueueTime = std::chrono::milliseconds(8);
 // A receiver waits for the end of a frame, so on a real link a large one delays its first record.
 constexpr Duration kFrameTime = std::chrono::milliseconds(1);
@@ -148,7 +148,7 @@ Time TcpChannel::GetNextDeadline(std::size_t queued_bytes) const {
 void TcpChannel::LimitKernelQueue() {
   const auto byte_count = static_cast<std::size_t>(
       std::clamp(GetRate() / shard_count_ *
-                     ConvertToSeconds(is_emulated_ ? kEmulatedKernelQueueTime : kKernelQueueTime),
+                     ConvertToSeconds(is_emulated_ ? kMaxBatchingDelay : kKernelQueueTime),
                  kMinKernelQueueBytes, kMaxKernelQueueBytes));
   if (std::exchange(kernel_queue_bytes_, byte_count) != byte_count) {
     LimitUnsentBytes(connection_.socket.GetDescriptor(), static_cast<int>(byte_count));

@@ -27,14 +27,13 @@
 #include "operations/etcd/deployment_watcher.h"
 #include "operations/etcd/etcd_log_header.h"
 #include "operations/etcd/etcd_membership.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReplacementTimeout = 120s;
-constexpr Duration kPeerListTimeout = 30s;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
 // Written by `up --create`. It has an effect only on a member that has never run.
@@ -133,17 +132,17 @@ void WaitUntilPeersListEntry(const StateDirectory& state_directory, const Deploy
     return std::ranges::is_permutation(peer_and_list.second, entries, {}, &EtcdMemberEntry::id,
                                        &EtcdMemberEntry::id);
   };
-  RetryAfterIoError(ReadClock() + kPeerListTimeout, [&] {
+  RetryAfterIoError(ReadClock() + kHangTimeout, [&] {
     const auto lists = ReadPeerMemberLists(state_directory, deployment, member);
     Require<IoError>(!lists.empty() && std::ranges::all_of(lists, is_current),
                      "the other members do not list member {} after {} s", member,
-                     kPeerListTimeout / 1s);
+                     kHangTimeout / 1s);
   });
 }
 
 // Returns the members, with this one as a new entry.
 std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, int member) {
-  const Time deadline = ReadClock() + kReplacementTimeout;
+  const Time deadline = ReadClock() + kEtcdStartTimeout;
   while (true) {
     try {
       Deployment deployment = LoadDeployment(state_directory);

@@ -9,6 +9,9 @@
 
 namespace hulmesh {
 
+// How long a member may take to rejoin, or to start from recovered data.
+inline constexpr Duration kEtcdStartTimeout = std::chrono::seconds(120);
+
 // Begins a line of the member's log before which all messages are obsolete.
 inline constexpr std::string_view kEtcdStartPrefix = "hulmesh starts etcd";
 

@@ -26,8 +26,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kEtcdTimeout = std::chrono::seconds(60);
-
 // It is on the file system of the member's data, which may have its own disk.
 fs::path GetScratchPath(const StateDirectory& state_directory, int member) {
   return GetEtcdDataPath(state_directory, member) / "recovery";
@@ -105,7 +103,7 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
     }
     return latest;
   };
-  const Time deadline = ReadClock() + kEtcdTimeout;
+  const Time deadline = ReadClock() + kEtcdStartTimeout;
   // A snapshot counts once the log names it and has a later commit index, which follows its file.
   for (int snapshot_count = 0; snapshot_count < 3; ++snapshot_count) {
     for (const fs::path previous = find_latest_snapshot(); find_latest_snapshot() == previous;) {
@@ -140,7 +138,7 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
   EtcdRecoveryResult result;
   try {
-    BlockingEtcdClient etcd(deployment, scratch, kEtcdTimeout);
+    BlockingEtcdClient etcd(deployment, scratch, kEtcdStartTimeout);
     result = RewriteLog(config, etcd);
     WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
   } catch (const Error& error) {

@@ -11,9 +11,6 @@
 namespace hulmesh {
 namespace {
 
-// An attempt that ends in CorruptData has computed hashes, which delays the members' writes.
-constexpr Duration kMismatchRetryInterval = std::chrono::seconds(30);
-
 // An alarm is stored, and refuses all writes also on members without a quota.
 void ClearSpaceAlarms(const StateDirectory& state_directory, int member) {
   EtcdConnection connection(LoadDeployment(state_directory).GetEtcdClientAddress(member),
@@ -35,7 +32,8 @@ void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_di
       return CompareEtcdHashes(state_directory, member);
     } catch (const CorruptData& error) {
       spdlog::warn("{}", error.what());
-      interval = kMismatchRetryInterval;
+      // The attempt has computed hashes, which delays the members' writes.
+      interval = kEtcdQuarantineDuration;
     } catch (const std::exception&) {
       interval = ComputeBackoff(interval);  // `status` reports absent members.
     }

@@ -21,8 +21,6 @@ namespace fs = std::filesystem;
 // Keeps the polls of all hosts together near 20 a second, until the interval reaches its limit.
 constexpr Duration kPollIntervalPerHost = 50ms;
 constexpr Duration kMaxPollInterval = 5s;
-// After this delay, the poller is taken for dead or paused.
-constexpr Duration kTakeoverDelay = 2s;
 
 }  // namespace
 
@@ -186,12 +184,14 @@ void DeploymentWatcher::AdoptDeployment(const Deployment& deployment) {
 void DeploymentWatcher::AdoptUnsavedDeployment(const Deployment& deployment) {
   AdoptDeployment(deployment);
   // An expired claim makes the host's other nodes poll too.
-  fs::last_write_time(GetDeploymentLockPath(state_directory_),
-                      fs::file_time_type::clock::now() - kMaxPollInterval - kTakeoverDelay);
+  fs::last_write_time(
+      GetDeploymentLockPath(state_directory_),
+      fs::file_time_type::clock::now() - kMaxPollInterval - EtcdConnection::kTransferTimeout);
 }
 
 // The lock file names the node that polled last, and its time is that of the poll. Two nodes that
-// claim it together only cause one more poll.
+// claim it together only cause one more poll. A poller that is later than the timeout of its
+// request is taken for dead or paused.
 bool DeploymentWatcher::ClaimPoll() {
   const fs::path path = GetDeploymentLockPath(state_directory_);
   if (MachineId poller = 0; std::ifstream(path) >> poller) {
@@ -200,7 +200,7 @@ bool DeploymentWatcher::ClaimPoll() {
     const Duration age =
         std::chrono::abs(fs::file_time_type::clock::now() - fs::last_write_time(path));
     if (poller != machine_) gateway_.reset();
-    if (age < interval + (poller == machine_ ? 0s : kTakeoverDelay)) return false;
+    if (age < interval + (poller == machine_ ? 0s : EtcdConnection::kTransferTimeout)) return false;
   }
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open {}", path.native()));

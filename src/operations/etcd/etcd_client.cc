@@ -24,7 +24,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
-constexpr Duration kQuarantineDuration = 60s;
 constexpr std::string_view kMissingRevisionError = "is a future revision";
 constexpr std::uint64_t kStatusCallId = 0;
 constexpr std::uint64_t kReportRequestId = UINT64_MAX;  // Its response is dropped.
@@ -412,7 +411,7 @@ void EtcdClient::QueueResponse(EtcdResponse response) {
 void EtcdClient::QuarantineMember(int index, std::string_view reason) {
   if (ReadClock() >= quarantine_end_times_[index]) {
     spdlog::warn("etcd member {}: {}; {}", index, reason, DescribeEtcdRepair(deployment_, index));
-    quarantine_end_times_[index] = ReadClock() + kQuarantineDuration;
+    quarantine_end_times_[index] = ReadClock() + kEtcdQuarantineDuration;
     unsent_transactions_.push_back(
         {kReportRequestId, EncodeRequest(MakeCorruptMemberReport(member_ids_[index]), {})});
   }

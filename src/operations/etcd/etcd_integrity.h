@@ -11,6 +11,9 @@
 // must ignore SIGPIPE. Design: journal/etcd-corruption.md.
 namespace hulmesh {
 
+// After a finding of corruption, the member is avoided and not examined again for this long.
+inline constexpr Duration kEtcdQuarantineDuration = std::chrono::seconds(60);
+
 inline constexpr std::string_view kEtcdDivergenceReason =
     "its database is corrupt: it differs from those of both other members";
 

@@ -15,13 +15,13 @@
 #include "operations/monitor/page.h"
 #include "operations/monitor/prometheus_metrics.h"
 #include "operations/monitor/status_json.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr std::size_t kTokenBytes = 16;
 constexpr Timeout kQueryTimeout{5};  // Below Prometheus's default scrape timeout of 10 s.
-constexpr Duration kSnapshotLifetime = std::chrono::seconds(1);
 // A connection occupies a thread, also while a browser keeps it unused or reads slowly.
 constexpr int kThreadCount = 512;
 
@@ -41,7 +41,7 @@ class DocumentCache {
     const std::lock_guard lock(mutex_);
     if (ReadClock() >= expiry_time_) {
       documents_ = std::make_shared<const Documents>(MakeDocuments());
-      expiry_time_ = ReadClock() + kSnapshotLifetime;
+      expiry_time_ = ReadClock() + kMaxStatusAge;
     }
     return documents_;
   }

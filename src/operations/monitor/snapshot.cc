@@ -13,12 +13,12 @@
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
 #include "operations/deployment/credentials.h"
+#include "protocol/limits.h"
 #include "runtime/disk_budget.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr Timeout kMaxEtcdAnswerAge{1};  // At the first query.
 constexpr auto kEtcdPollInterval = std::chrono::milliseconds(50);
 
 // Replaces `status` with later ones until the root has a recent answer from etcd. Returns the
@@ -29,7 +29,7 @@ std::string CheckEtcdThroughRoot(internal::ClusterRequests& requests, Timeout ti
   const Time start = ReadClock();
   for (Time query_time = start;;) {
     const std::optional<double> age_seconds = status.etcd_answer_age_seconds;
-    if (age_seconds && Timeout(*age_seconds) <= ReadClock() - start + kMaxEtcdAnswerAge) return "";
+    if (age_seconds && Timeout(*age_seconds) <= ReadClock() - start + kMaxStatusAge) return "";
     if (query_time - start >= etcd_timeout) break;
     std::this_thread::sleep_for(kEtcdPollInterval);
     query_time = ReadClock();

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "client/protocol/session_host.h"
 #include "io/clock.h"
 #include "operations/cluster/fault_injection.h"
 #include "operations/cluster/node_probe.h"
@@ -14,7 +15,6 @@ namespace {
 
 constexpr int kMomentCount = 3;
 constexpr int kCancelled = -1;
-constexpr Duration kSampleTimeout = std::chrono::seconds(1);
 
 // Faults with the same moment and delay.
 struct FaultGroup {
@@ -70,7 +70,7 @@ std::vector<LinkFaultSample> SampleLinks(NodeProbe& probe, const Topology& topol
   for (const LinkId link : fault.ListLinks(topology)) {
     const MachineId sender = GetSender(link);
     const auto report =
-        probe.SendCommand(AdminCommand::kReport, {&sender, 1}, kSampleTimeout)[sender];
+        probe.SendCommand(AdminCommand::kReport, {&sender, 1}, kNodeTimeout)[sender];
     if (!report) continue;
     samples.push_back({link, static_cast<float>(fault.GetLinkFraction()), ReadClock(),
                        report->ports[GetPort(link)].counts});
