@@ -70,3 +70,15 @@ A plane that does not hold early frames is detected within 50 seeds. A late resu
 The node's loop reads its clients before its links, so that a resumed worker's heartbeat precedes the tokens. A plane has no such order, and so holds its frames while the worker counts as paused.
 
 Under the thread sanitizer, a process that had called `clone` with `CLONE_VM` reported races on data that a mutex guards. I first blamed libstdc++. The sanitizer's build now omits that flag.
+
+## Why several hosts assume 8 CPUs
+
+The assumption gave [hosts of two cores](time-full-size.md) four threads a machine. Both ends of a link need the same number, so each option below needs an agreement. None was built.
+
+| Option | Why not |
+|---|---|
+| Each host counts its own CPUs | Hosts of different sizes would reject each other's links, and form no cluster |
+| The first `up` stores its count in etcd | `--no-wait` and `--prepare-only` write the settings before etcd has a quorum |
+| Nodes adopt the root's count | Machines with different counts have no links, so no side may have the quorum that a root needs |
+| `cpus=` in the host file | It is `--data-threads` under another name |
+| Four planes everywhere, on as many threads as a host has CPUs | It needs no agreement, and is the promising one. A thread would run several planes, and small hosts would still pay for their connections and pools |

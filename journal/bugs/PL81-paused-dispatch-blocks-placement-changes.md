@@ -28,6 +28,8 @@ Sparing the step while only live ranks report an open combine blocked the Retire
 
 Retiring at the barrier. `drain` relies on Retire to keep a machine until its combine, and only `drop_fn` waits for open handles: the next `placement_fn` call could replace weights that are in use.
 
+A second change while one placement still retires. A worker would hold the experts of three placements, which its `expert_slot_count` is not sized for, and a snapshot of the registry has room for two.
+
 ## Remaining waits
 
 A change still waits for a live client's open handle, since it must fail no step. So it does for a paused client that is no worker and has no peers: that sends no heartbeats, and cannot be told from a slow one.
