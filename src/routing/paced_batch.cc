@@ -1,6 +1,7 @@
 #include "routing/paced_batch.h"
 
 #include <cmath>
+#include <numbers>
 
 #include "routing/integer_packing.h"
 #include "routing/link_prices.h"
@@ -16,15 +17,16 @@ constexpr float kShallowDepthWeight = 0.75F;
 // So a short batch with prices has smaller blocks, as far as it needs for this many.
 constexpr std::size_t kMinBlockCount = 16;
 
+// A host is hot if each edge into it costs at least this much.
+constexpr int kMinHotEdgeCost = 4 * kHopCost;
+// Each position in the rotation of its ports adds the cost of its cheapest edge over this.
+constexpr int kRotationDivisor = 5;
+
 // Returns the weight of a tree's depth against its size: 1 if a token's round trip takes all of the
 // step's time, and 0 if it takes under an eighth.
 float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration busiest_link_time) {
   const ClusterConfig& config = context.config;
-  if (is_small) {
-    const bool has_latency =
-        config.link_latency > Duration{} || !config.GetFailureDomains().empty();
-    return has_latency ? 1 : kShallowDepthWeight;
-  }
+  if (is_small) return PacedBatch::GetShallowDepthWeight(config);
   const double trip_seconds =
       2 * context.graph->GetMeanDistance() * ConvertToSeconds(config.link_latency);
   if (trip_seconds == 0) return 0;
@@ -45,6 +47,11 @@ std::span<const Cost> CostCache::GetCosts(const RoutingContext& context, int lay
                    : std::vector<float>());
   }
   return costs_;
+}
+
+float PacedBatch::GetShallowDepthWeight(const ClusterConfig& config) {
+  const bool has_latency = config.link_latency > Duration{} || !config.GetFailureDomains().empty();
+  return has_latency ? 1 : kShallowDepthWeight;
 }
 
 PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, BatchRequest request,
@@ -156,8 +163,13 @@ void PacedBatch::RouteNextToken(Time /*now*/, TokenRoute& route) {
   VisitTreeLinks(context_.config.topology, context_.machine, route,
                  [&](LinkId edge, const Subtree& subtree) {
                    context_.builder.TakeTurn(edge);
+                   if (!use_counts_.empty()) ++use_counts_[edge];
                    if (relay_) relay_->AddEdge(edge, subtree.slots);
                  });
+  if (!use_counts_.empty()) {
+    VisitBackupLinks(context_.config.topology, context_.machine, route,
+                     [&](LinkId link) { ++use_counts_[context_.graph->GetReverseLink(link)]; });
+  }
   if (relay_) relay_->AddToken(route);
 }
 
@@ -171,10 +183,42 @@ void PacedBatch::RouteBlock() {
   }
   const std::shared_ptr<const Bytes>& surcharges =
       relay_ && relay_->GetSurcharges() ? relay_->GetSurcharges() : initial_surcharges_;
-  context_.builder.RouteBlock(
-      *context_.graph,
-      (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, request_.layer, surcharges),
-      depth_weight_, std::span(queries).first(block_.size()), block_);
+  const std::span<const Cost> costs =
+      (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, request_.layer, surcharges);
+  const bool rotates_ports = surcharges && context_.config.link_bytes_per_second > 0 &&
+                             block_.size() == 1 && tokens_.size() < 2 * kMinBlockCount;
+  context_.builder.RouteBlock(*context_.graph,
+                              rotates_ports ? std::span<const Cost>(RotateHostPorts(costs)) : costs,
+                              depth_weight_, std::span(queries).first(block_.size()), block_);
+}
+
+std::vector<Cost> PacedBatch::RotateHostPorts(std::span<const Cost> link_costs) {
+  const LinkGraph& graph = *context_.graph;
+  const std::size_t top_k = context_.config.top_k;
+  std::vector<Cost> costs(link_costs.begin(), link_costs.end());
+  use_counts_.resize(costs.size());
+  for (const ExpertId expert : request_.expert_ids.subspan(tokens_[sent_count_] * top_k, top_k)) {
+    if (expert == kNoExpert) continue;
+    const std::span<const MachineId> hosts = request_.placement->GetHosts(request_.layer, expert);
+    // Equal shares suit only equal links, and the added costs would bias the choice of a replica.
+    if (hosts.size() != 1 || graph.GetPortCapacity(hosts[0]) < kPortCount) continue;
+    const auto get_edge = [&](int port) {
+      return graph.GetReverseLink(MakeLinkId(hosts[0], port));
+    };
+    int min_cost = kMaxLinkCost;
+    for (int port = 0; port < kPortCount; ++port)
+      min_cost = std::min<int>(min_cost, link_costs[get_edge(port)]);
+    if (min_cost < kMinHotEdgeCost) continue;
+    const double offset = context_.machine * std::numbers::phi + hosts[0] * std::numbers::sqrt2;
+    const auto shift = static_cast<int>(kPortCount * std::fmod(offset, 1));
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId edge = get_edge(port);
+      const int position = (port + shift) % kPortCount + kPortCount * use_counts_[edge];
+      costs[edge] = static_cast<Cost>(
+          std::min(kMaxLinkCost, link_costs[edge] + position * min_cost / kRotationDivisor));
+    }
+  }
+  return costs;
 }
 
 }  // namespace hulmesh

@@ -29,6 +29,9 @@ class PacedBatch final : public BatchRouter {
   // A batch of at most this many tokens is limited by latency. It is sent on shallow trees.
   static constexpr std::size_t kSmallBatchTokenCount = 8;
 
+  // Returns the depth weight of the trees of such a batch.
+  [[nodiscard]] static float GetShallowDepthWeight(const ClusterConfig& config);
+
   // The references must outlive the batch.
   PacedBatch(RoutingContext& context, CostCache& unpriced_costs, BatchRequest request, Time now);
   PacedBatch(const PacedBatch&) = delete;
@@ -59,6 +62,10 @@ class PacedBatch final : public BatchRouter {
   [[nodiscard]] double GetDueCount(Time time) const;
   [[nodiscard]] std::size_t GetNextBlockSize() const;
   void RouteBlock();
+  // Returns `link_costs` with a round robin over the links into each hot host of the next token
+  // that has no replica. Sources start it at different ports, so those links' loads vary a third
+  // less than with independent choices. Measurements: journal/routing-port-rotation.md.
+  [[nodiscard]] std::vector<Cost> RotateHostPorts(std::span<const Cost> link_costs);
 
   RoutingContext& context_;
   CostCache& unpriced_costs_;
@@ -71,6 +78,7 @@ class PacedBatch final : public BatchRouter {
   std::shared_ptr<const Bytes> initial_surcharges_;
   std::function<void()> on_destruction_;
   CostCache costs_;
+  std::vector<std::uint8_t> use_counts_;  // Records on each edge; empty without RotateHostPorts.
   // The routes of the tokens from `block_start_`, and the view that they are for.
   std::vector<TokenRoute> block_;
   std::size_t block_start_ = 0;

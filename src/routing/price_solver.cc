@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "routing/link_prices.h"
+#include "routing/paced_batch.h"
 
 namespace hulmesh {
 namespace {
@@ -80,6 +81,12 @@ void PriceSolver::RunBatch(StepObjectives& objectives, int earlier_batch_count) 
       objectives.CombineLevels(objectives.phase.GetIterate(), objectives.overlap.GetIterate()));
   std::vector<RouteQuery> queries(context_.builder.GetBlockSize());
   routes_.resize(queries.size());
+  // The trees are those of the mean source.
+  const std::size_t mean_token_count =
+      static_cast<std::size_t>(cumulative_token_counts_.back()) / sources_.size();
+  const float depth_weight = mean_token_count <= PacedBatch::kSmallBatchTokenCount
+                                 ? PacedBatch::GetShallowDepthWeight(context_.config)
+                                 : 0;
   for (std::size_t count = 0; count < static_cast<std::size_t>(GetBatchSize());
        count += queries.size()) {
     for (RouteQuery& query : queries) {
@@ -92,7 +99,7 @@ void PriceSolver::RunBatch(StepObjectives& objectives, int earlier_batch_count) 
           static_cast<std::uint32_t>(source.expert_ids.size() / context_.config.top_k);
       query = {&source.request, source.machine, source.next_token++ % token_count};
     }
-    context_.builder.RouteBlock(graph, costs, 0, queries, routes_);
+    context_.builder.RouteBlock(graph, costs, depth_weight, queries, routes_);
     for (std::size_t index = 0; index < queries.size(); ++index) {
       loads_.AddRoute(context_.config.topology, context_.sizes, queries[index].source,
                       routes_[index]);

@@ -144,8 +144,15 @@ def test_batches_of_eight_tokens_follow_prices(run_plan):
     assert np.median(ratios) <= 1.12
 
 
-@pytest.mark.xfail(reason="NW12: sampling noise", raises=AssertionError)
-@pytest.mark.parametrize("compression", ["on", "off"])
+def test_sources_of_eight_tokens_rotate_over_the_ports_of_a_hot_host(run_plan):
+    steps = run_plan("--tokens", 8, "--optimize", 0, compression="off")["steps"]
+    # With independent choices, the median is 1.22.
+    assert np.median([step["load_ratio"] for step in steps]) <= 1.18
+
+
+@pytest.mark.parametrize(
+    "compression", ["on", mark_known_miss("off", reason="NW12: sampling noise")]
+)
 def test_every_step_of_eight_tokens_keeps_the_load_promise(run_plan, compression):
     """The optimizer reaches 0.91 with compression and 1.06 without."""
     steps = run_plan("--tokens", 8, "--optimize", 0, compression=compression)["steps"]
