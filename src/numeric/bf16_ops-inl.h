@@ -87,7 +87,12 @@ HWY_INLINE Words RoundToUpperHalves(Floats values) {
 
 // Returns pairs of BF16 values: the upper halves of `even` first, those of `odd` second.
 HWY_INLINE Words InterleaveUpperHalves(Words even, Words odd) {
+#if HWY_TARGET == HWY_SCALAR
   return hn::OrAnd(hn::ShiftRight<16>(even), odd, hn::Set(kWordTag, 0xFFFF0000));
+#else
+  return ToWords(
+      hn::OddEven(hn::BitCast(kHalvesTag, odd), hn::BitCast(kHalvesTag, hn::ShiftRight<16>(even))));
+#endif
 }
 
 }  // namespace hulmesh::HWY_NAMESPACE

@@ -100,12 +100,23 @@ float FindLargestMagnitude(DispatchDtype dtype, ByteView row, int hidden_size) {
 HWY_INLINE Floats MakeGaussianNoise(Words counters) {
   const Ints bits = ToInts(MixWords(counters));
   const Ints first = hn::Add(hn::ShiftRight<2>(bits), hn::ShiftRight<2>(hn::ShiftLeft<8>(bits)));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  // The same in two instructions: each word gets its lower half and, above, its lowest byte.
+  const hn::Repartition<std::int16_t, decltype(kIntTag)> tag;
+  alignas(16) constexpr std::array<std::uint32_t, 4> kIndexes{0x00800100, 0x04800504, 0x08800908,
+                                                              0x0C800D0C};
+  const auto halves = hn::TableLookupBytesOr0(bits, hn::LoadDup128(kWordTag, kIndexes.data()));
+  Ints unused = hn::Zero(kIntTag);
+  const Ints second = hn::ReorderWidenMulAccumulate(kIntTag, hn::BitCast(tag, halves),
+                                                    hn::Set(tag, 1 << 14), unused, unused);
+#else
   const Ints second = hn::Add(hn::ShiftRight<2>(hn::ShiftLeft<16>(bits)),
                               hn::ShiftRight<2>(hn::ShiftLeft<24>(bits)));
+#endif
   return hn::ConvertTo(kFloatTag, hn::Add(first, second));
 }
 
-// `convert` returns words with the BF16 values for a vector of noise in their upper halves.
+// `convert` returns the BF16 pairs for the noise of the even and the odd elements.
 template <typename Converter>
 HWY_INLINE void WriteNoise(std::uint32_t seed, int hidden_size, std::uint8_t* output,
                            Converter convert) {
@@ -115,7 +126,7 @@ HWY_INLINE void WriteNoise(std::uint32_t seed, int hidden_size, std::uint8_t* ou
     const Floats even = MakeGaussianNoise(counters);
     const Floats odd = MakeGaussianNoise(hn::Add(counters, SetWords(kCounterStride)));
     counters = hn::Add(counters, SetWords(2 * kCounterStride * GetLaneCount()));
-    return InterleaveUpperHalves(convert(even), convert(odd));
+    return convert(even, odd);
   };
   std::size_t remaining_bytes = std::size_t{2} * hidden_size;
   for (; remaining_bytes >= vector_bytes; remaining_bytes -= vector_bytes, output += vector_bytes) {
@@ -128,26 +139,34 @@ HWY_INLINE void WriteNoise(std::uint32_t seed, int hidden_size, std::uint8_t* ou
 }
 
 void WriteOutput(std::uint32_t seed, float scale, int hidden_size, std::uint8_t* output) {
-  WriteNoise(seed, hidden_size, output, [&](Floats noise) HWY_ATTR {
+  const auto convert = [&](Floats noise) HWY_ATTR {
     const Floats values =
         hn::Mul(hn::Mul(noise, hn::Set(kFloatTag, kNoiseUnit)), hn::Set(kFloatTag, scale));
     return std::isfinite(scale) ? RoundToUpperHalves(values) : SetWords(kCanonicalNan << 16U);
+  };
+  WriteNoise(seed, hidden_size, output, [&](Floats even, Floats odd) HWY_ATTR {
+    return InterleaveUpperHalves(convert(even), convert(odd));
   });
 }
 
-// Veltkamp's splitting rounds to nearest even, unless it overflows or `values` are subnormal.
+// Rounds to the nearest even BF16, unless it overflows or `values` are subnormal. Only the product
+// with 2^16 - 1 is inexact. -0 becomes +0.
 HWY_INLINE Floats RoundModerateValues(Floats values) {
-  const Floats scaled = hn::Mul(values, hn::Set(kFloatTag, 0x1p16F + 1));
-  return hn::Sub(scaled, hn::Sub(scaled, values));
+  return hn::MulSub(values, hn::Set(kFloatTag, 0x1p16F),
+                    hn::Mul(values, hn::Set(kFloatTag, 0x1p16F - 1)));
 }
 
 // Requires IsModerate of `scale` and `weight`.
 void WriteTerm(std::uint32_t seed, float scale, float weight, int hidden_size, std::uint8_t* term) {
   const Floats scales = hn::Set(kFloatTag, scale * kNoiseUnit);
-  const Floats weights = hn::Set(kFloatTag, weight);
-  WriteNoise(seed, hidden_size, term, [&](Floats noise) HWY_ATTR {
+  const Floats weights = hn::Set(kFloatTag, std::fabs(weight));
+  const Words signs = SetWords(weight < 0 ? 0x80008000 : 0);
+  const auto convert = [&](Floats noise) HWY_ATTR {
     const Floats outputs = RoundModerateValues(hn::Mul(noise, scales));
     return ToWords(RoundModerateValues(hn::Mul(outputs, weights)));
+  };
+  WriteNoise(seed, hidden_size, term, [&](Floats even, Floats odd) HWY_ATTR {
+    return hn::Xor(hn::Or(hn::ShiftRight<16>(convert(even)), convert(odd)), signs);
   });
 }
 

@@ -26,6 +26,14 @@ void MeasureExpertAndTerm(benchmark::State& state, DispatchDtype dtype) {
   }
 }
 
+void MeasureTerm(benchmark::State& state) {
+  const int hidden_size = ApplyArguments(state);
+  std::mt19937_64 random(1);
+  const Bytes output = MakeGaussianRow(DispatchDtype::kBf16, hidden_size, random);
+  Bytes term(output.size());
+  while (state.KeepRunning()) ComputeTerm(0.3F, output.data(), hidden_size, term.data());
+}
+
 enum class Operation : std::uint8_t { kMerge, kRound };
 
 // `term_counts` has the number of terms in each input.
@@ -61,6 +69,7 @@ void AddHiddenSizes(benchmark::internal::Benchmark* benchmark) {
 
 BENCHMARK_CAPTURE(MeasureExpertAndTerm, fp8, DispatchDtype::kFp8)->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureExpertAndTerm, bf16, DispatchDtype::kBf16)->Apply(AddHiddenSizes);
+BENCHMARK(MeasureTerm)->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureSum, merge_1_1, Operation::kMerge, {1, 1})->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureSum, merge_1_3, Operation::kMerge, {1, 3})->Apply(AddHiddenSizes);
 BENCHMARK_CAPTURE(MeasureSum, merge_4_4, Operation::kMerge, {4, 4})->Apply(AddHiddenSizes);

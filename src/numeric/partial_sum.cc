@@ -111,9 +111,12 @@ class TileReader {
   // Sets `sums` to `previous` plus the tile, in multiples of the units.
   HWY_INLINE void AddTile(Ints unit_exponents, const TileIntegers& previous, TileIntegers& sums,
                           int first) const {
+    const std::int32_t* addends = previous[0].data() + first;
+    // Without this, g++ 12 computes the 16 rows' addresses ahead, and spills them.
+    asm("" : "+r"(addends));
     const auto add_row = [&](int row, Ints integers) HWY_ATTR __attribute__((always_inline)) {
-      StoreBlocks(ToInts(hn::Add(ToWords(LoadBlocks(previous[row], first)), ToWords(integers))),
-                  sums[row], first);
+      const Words row_addends = ToWords(hn::Load(kIntTag, addends + row * kTileBlockCount));
+      StoreBlocks(ToInts(hn::Add(row_addends, ToWords(integers))), sums[row], first);
     };
     if (is_term_) {
       const Floats scales =

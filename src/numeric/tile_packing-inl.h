@@ -71,8 +71,11 @@ HWY_INLINE Words PermuteWords(Words words, Ints permutation) {
   return hn::TableLookupLanes(words, hn::IndicesFromVec(kWordTag, permutation));
 }
 
-HWY_INLINE BlockMask HasField(Ints widths, int field_bits) {
-  return hn::TestBit(ToWords(widths), SetWords(field_bits));
+// TestBit needs two constants, each of which g++ 12 builds in three instructions at each use.
+template <int kBits>
+HWY_INLINE BlockMask HasField(Ints widths) {
+  const Ints signs = hn::ShiftLeft<std::countl_zero(unsigned{kBits})>(widths);
+  return hn::RebindMask(kWordTag, hn::Lt(signs, hn::Zero(kIntTag)));
 }
 
 // Selects the upper half of each item of 2 * kBits from `upper`, and the lower half from `lower`.
@@ -112,7 +115,7 @@ HWY_INLINE Words SplitItems(const TileIntegers& integers, Words shifts, Ints wid
         SplitItems<2 * kBits>(integers, shifts, widths, 2 * index + 1, fields, first);
     const Words upper = PairUpperHalves<kBits>(left, right);
     StoreBlocks(ToInts(upper), fields[kBits / 2 + index], first);
-    return hn::IfThenElse(HasField(widths, kBits), PairLowerHalves<kBits>(left, right), upper);
+    return hn::IfThenElse(HasField<kBits>(widths), PairLowerHalves<kBits>(left, right), upper);
   }
 }
 
@@ -124,7 +127,7 @@ HWY_INLINE std::uint8_t* StoreField(const TileIntegers& fields, const BlockValue
   std::array<std::size_t, kTileBlockCount> block_counts;
 #pragma GCC unroll 2
   for (int first = 0; first < kTileBlockCount; first += GetLaneCount()) {
-    const unsigned mask = GetMaskBits(HasField(LoadBlocks(widths, first), kBits));
+    const unsigned mask = GetMaskBits(HasField<kBits>(LoadBlocks(widths, first)));
     StoreBlocks(MakePermutation<LaneMove::kCompress>(mask), permutations, first);
     block_counts[first] = std::popcount(mask);
   }
@@ -162,20 +165,17 @@ HWY_INLINE std::uint8_t* PackFields(const TileIntegers& integers, const BlockVal
 
 // Where the fields of an encoded tile are.
 struct TileLayout {
-  // Returns the size of the fields.
-  HWY_INLINE std::size_t SetWidths(const BlockValues& block_widths) {
-    std::size_t size = 0;
-#pragma GCC unroll 5
-    for (int field = kFieldCount - 1; field >= 0; --field) {
-      unsigned mask = 0;
+  // Returns the size of the fields. The wider ones than kBits have `size`.
+  template <int kBits = 16>
+  HWY_INLINE std::size_t SetWidths(const BlockValues& block_widths, std::size_t size = 0) {
+    unsigned mask = 0;
 #pragma GCC unroll 2
-      for (int first = 0; first < kTileBlockCount; first += GetLaneCount()) {
-        mask |= GetMaskBits(HasField(LoadBlocks(block_widths, first), 1 << field)) << first;
-      }
-      block_masks[field] = mask;
-      offsets[field] = size;
-      size += std::size_t{kBlockSize / 8} * std::popcount(mask) << field;
-    }
+    for (int first = 0; first < kTileBlockCount; first += GetLaneCount())
+      mask |= GetMaskBits(HasField<kBits>(LoadBlocks(block_widths, first))) << first;
+    block_masks[std::countr_zero(unsigned{kBits})] = mask;
+    offsets[std::countr_zero(unsigned{kBits})] = size;
+    size += std::size_t{kBlockSize / 8} * kBits * std::popcount(mask);
+    if constexpr (kBits > 1) return SetWidths<kBits / 2>(block_widths, size);
     return size;
   }
 
@@ -223,7 +223,7 @@ HWY_INLINE void JoinItems(Words items, FieldCursors& cursors, Ints widths, int i
   if constexpr (kBits == 32) {
     consume(index, ToInts(items));
   } else {
-    const BlockMask has_field = HasField(widths, kBits);
+    const BlockMask has_field = HasField<kBits>(widths);
     const Words upper =
         hn::IfThenElse(has_field, std::get<FieldCursor<kBits>>(cursors).LoadNextRow(), items);
     const Words lower = hn::IfThenElseZero(has_field, items);
@@ -239,7 +239,7 @@ HWY_INLINE void UnpackFields(const TileLayout& layout, Ints widths, int first,
                              const Consumer& consume) {
   FieldCursors cursors{{layout, first}, {layout, first}, {layout, first}, {layout, first}};
   const Words bits =
-      hn::IfThenElseZero(HasField(widths, 1), FieldCursor<1>(layout, first).LoadNextRow());
+      hn::IfThenElseZero(HasField<1>(widths), FieldCursor<1>(layout, first).LoadNextRow());
   JoinItems<2>(hn::And(hn::Or(bits, hn::ShiftLeft<17>(bits)), SetWords(0xAAAAAAAA)), cursors,
                widths, 0, consume);
 }
