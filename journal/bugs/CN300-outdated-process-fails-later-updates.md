@@ -26,7 +26,7 @@ Catching up from the `version_directory` was rejected unbuilt. The missed block 
 
 ## Cost
 
-The process still needs a restart. A process that is restarted with the initial experts has the count 0, also if updates have restored those; it then leaves in place of an outdated peer, with the same error.
+The process still needs a restart. If updates restore an earlier version while a process is absent, or the initial one before its restart, its count is too low. It then also leaves, with the same error, when another process misses an update.
 
 ## Test
 

@@ -150,7 +150,8 @@ def restore_first_address(hosts, name, mocks_paused_node=True):
     with socket.create_server(address), socket.socket(type=socket.SOCK_DGRAM) as heartbeat_socket:
         if mocks_paused_node:
             heartbeat_socket.bind(address)
-        run_in_parallel(lambda each: hosts.run(each, "up", "--no-wait"), "abc")
+        hosts.run(name, "up", "--no-wait")  # Once etcd has a quorum, this is refused.
+        run_in_parallel(lambda each: hosts.run(each, "up", "--no-wait"), set("abc") - {name})
         yield
 
 
