@@ -279,6 +279,9 @@ void BackupHolder::RequestDueSync(Time now) {
   }
   deferral_end_time_ =
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
+  // Each small write would delay a layer of the pipelined pass. Measurements:
+  // journal/time-decode.md.
+  if (!has_next_call && !deferred_confirmations_.empty()) store_.GetLog().DeferWriteBack();
   if (!is_due) return;
   const SyncTicket ticket = store_.GetLog().RequestSync();
   report_time_ = std::min(report_time_, now + kSlowSyncTime);

@@ -86,6 +86,26 @@ TEST(BackupTest, LaterCallsOfAJobShareOneSyncWhenTheEarlierOneIsDecided) {
   EXPECT_EQ(cluster.machines[0].disk.GetSyncCount(), sync_count + 1);
 }
 
+TEST(BackupTest, StartsEarlyWritesOnlyWhileASyncIsAboutToFollow) {
+  constexpr int kTokenCount = 1000;
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const auto count_write_backs = [&](CallIndex index) {
+    const std::uint64_t count = cluster.machines[0].disk.GetWriteBackCount();
+    cluster.StoreResults({job, index}, 0, kTokenCount);
+    cluster.Run(milliseconds(1));
+    return cluster.machines[0].disk.GetWriteBackCount() - count;
+  };
+  EXPECT_GT(count_write_backs(0), 0U);
+  count_write_backs(1);  // Its seal shows that the job is pipelined.
+  EXPECT_EQ(count_write_backs(2), 0U);
+  for (CallIndex index = 0; index <= 2; ++index) {
+    cluster.Decide({job, index}, {0});
+    cluster.Run(milliseconds(1));
+  }
+  EXPECT_GT(count_write_backs(3), 0U);
+}
+
 TEST(BackupTest, CopiesOfOneCallShareASyncUnlessARankIsLateOrCancels) {
   TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();

@@ -30,7 +30,7 @@ class MemoryDisk final : public Disk {
   void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) override {
     Write({bytes.get(), size}, {});
   }
-  void StartWriteBack() override {}
+  void StartWriteBack() override { ++write_back_count_; }
   SyncId StartSync(Time now) override;
   [[nodiscard]] SyncId PollSyncs(Time now) override;
   [[nodiscard]] Duration GetBusyTime() const override { return busy_time_; }
@@ -73,6 +73,7 @@ class MemoryDisk final : public Disk {
   void SetFile(const std::string& name, Bytes content);
 
   [[nodiscard]] std::size_t GetUsedBytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t GetWriteBackCount() const { return write_back_count_; }
   [[nodiscard]] std::uint64_t GetSyncCount() const { return started_sync_; }
 
  private:
@@ -105,6 +106,7 @@ class MemoryDisk final : public Disk {
   std::deque<UnsyncedWrite> unsynced_writes_;
   std::deque<PendingSync> pending_syncs_;  // Those after `completed_sync_`.
   SyncId started_sync_ = 0;
+  std::uint64_t write_back_count_ = 0;
   SyncId completed_sync_ = 0;
   SyncId durable_sync_ = 0;
   Duration sync_delay_{};

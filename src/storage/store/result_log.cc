@@ -265,7 +265,7 @@ void ResultLog::StartRequestedSync(Time now) {
   sync_start_time_ = now;
   disk_sync_ = disk_.StartSync(now);
   write_offset_ = RoundUpToBlock(write_offset_);
-  is_position_set_ = false;
+  is_position_set_ = is_write_back_deferred_ = false;
   buffered_bytes_ = 0;
   write_back_bytes_ =
       kMinWriteBackBytes + MixBits(++nonce_counter_) % (kMaxWriteBackBytes - kMinWriteBackBytes);
@@ -317,6 +317,7 @@ std::uint64_t ResultLog::FitSegmentSize(std::uint64_t missing_bytes,
 // shrink toward the end of the open copies, and the first after a sync has a random size, which
 // keeps machines from writing at the same moments. Measurements: journal/result-log.md.
 void ResultLog::WriteBackIfDue(std::size_t appended_bytes) {
+  if (is_write_back_deferred_) return;
   buffered_bytes_ += appended_bytes;
   if (buffered_bytes_ < std::min(write_back_bytes_, std::max(reserved_bytes_, kMinWriteBackBytes)))
     return;

@@ -85,6 +85,8 @@ class ResultLog {
   [[nodiscard]] SyncTicket GetNextSync() const { return started_sync_ + 1; }
   // Makes the next Poll start that sync, or else the first one after the sync in progress.
   SyncTicket RequestSync();
+  // Until the next sync starts, only whole buffers are written, since no step waits for the last.
+  void DeferWriteBack() { is_write_back_deferred_ = true; }
   [[nodiscard]] bool IsSynced(SyncTicket ticket) const { return ticket <= completed_sync_; }
   [[nodiscard]] bool IsAboutToSync() const { return needs_sync_ && !IsSyncing(); }
   // True while copies are being written, so that a sync is going to follow.
@@ -203,6 +205,7 @@ class ResultLog {
   std::uint64_t write_offset_ = 0;
   bool is_position_set_ = false;
   std::uint64_t buffered_bytes_ = 0;
+  bool is_write_back_deferred_ = false;
   std::deque<EmptySegment> empty_segments_;  // Become spare when their ticket is synced.
   std::vector<SegmentId> spare_segments_;    // The last one is used next.
   std::uint64_t spare_bytes_ = 0;
