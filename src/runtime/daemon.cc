@@ -277,6 +277,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
 
   void WaitForEvents() {
+    if (is_periodic_ || next_round_time_ > poll_time_) runnable_time_.RecordSleep();
     if (is_periodic_) return WaitForNextPeriod();
     const Time node_deadline = node_.GetNextDeadline();
     if (node_deadline > poll_time_ && next_round_time_ > ReadClock())
@@ -285,6 +286,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     const Time deadline =
         std::min({node_deadline, links_.GetNextDeadline(), trimmer_.GetNextDeadline()});
     if (PollUntil(deadline)) return;
+    runnable_time_.RecordSleep();
     const bool may_sleep =
         clients_.PrepareToWait() && std::ranges::all_of(data_threads_, &DataThread::PrepareToWait);
     links_.WaitUntil(poll_set_, may_sleep ? deadline : Time{});
