@@ -63,7 +63,10 @@ class YieldingPoller {
   // has passed, and false if the thread should sleep instead.
   template <typename HasInput>
   [[nodiscard]] bool PollUntil(Time deadline, HasInput has_input) {
-    for (Time now = ReadClock(); IsPolling(now);) {
+    Time now = ReadClock();
+    // Among nodes that share a CPU, the yield collects input for a larger round.
+    if (layout_.nodes_per_cpu == 1 && IsPolling(now) && has_input(now)) return true;
+    while (IsPolling(now)) {
       SelectTimeSlice(std::max(kShortTimeSlice, layout_.nodes_per_cpu * kTimeSlicePerThread));
       if (now >= return_time_) ReturnToHomeCpu(now);
       std::this_thread::yield();
