@@ -1,5 +1,7 @@
 """Outputs before the acknowledgement, and how later failures reach the caller."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -28,6 +30,17 @@ def run_pass(client):
         steps.append((step, outputs))
         batches = {rank: (outputs[rank].output, *batch[1:]) for rank, batch in batches.items()}
     return steps
+
+
+def test_pass_restores_the_time_slice_of_the_calling_thread(cluster):
+    def read_scheduling():
+        lines = Path("/proc/thread-self/sched").read_text().splitlines()
+        return [line for line in lines if line.startswith(("se.slice", "policy"))]
+
+    expected = read_scheduling()
+    with cluster.connect() as client:
+        run_pass(client)
+        assert read_scheduling() == expected
 
 
 def test_whole_pass_runs_while_nothing_can_commit(cluster):

@@ -234,6 +234,7 @@ bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, Tim
   return WaitInterruptibly(
       deadline,
       [&](TimePoint end) {
+        GetDriver().PollUntil(end, step, flag);
         return GetDriver().WaitUntil(end, [&](const ClientSession&) { return step.*flag; });
       },
       handle_interrupt);

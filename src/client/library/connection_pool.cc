@@ -204,10 +204,12 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
   loop.poller.FinishRound(0, /*expects_input=*/true, ReadClock());
   if (!loop.poller.IsPolling(ReadClock())) return;
   SetTimerInterval(loop.timer, kTakeoverInterval);
+  ++polling_thread_count_;
   while (!is_computing_ && loop.poller.PollUntil(kNever, has_work) && !stop.stop_requested()) {
     const PollingHint hint = ServeConnections(stop, loop);
     loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, ReadClock());
   }
+  --polling_thread_count_;
   loop.poller.RestoreTimeSlice();
   SetTimerInterval(loop.timer, {});
   RequestWakeups(loop);

@@ -38,6 +38,8 @@ class ConnectionPool {
   void SetComputing(bool is_computing) {
     if (is_computing_ != is_computing) is_computing_ = is_computing;
   }
+  // True while one of the threads polls.
+  [[nodiscard]] bool IsPolling() const { return polling_thread_count_ > 0; }
   void Start();
   void Stop();
   // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
@@ -89,6 +91,7 @@ class ConnectionPool {
   std::size_t task_concurrency_ = 0;
   std::atomic<std::uint32_t> task_request_count_ = 0;
   std::atomic<bool> is_computing_ = false;
+  std::atomic<int> polling_thread_count_ = 0;
   FileDescriptor stop_event_;
   std::vector<std::jthread> threads_;
   std::vector<std::unique_ptr<RankConnection>> connections_;

@@ -78,8 +78,28 @@ void SessionDriver::PollAndUnlock(std::unique_lock<std::mutex>& lock) {
   // A woken thread could preempt the holder of the lock.
   lock.unlock();
   connections_.StartWriting(connections);
-  if (wakes_callers) has_progress_.notify_all();
+  if (wakes_callers) {
+    ++progress_count_;
+    has_progress_.notify_all();
+  }
   if (wakes_timer) has_earlier_wakeup_.notify_one();
+}
+
+void SessionDriver::PollUntil(TimePoint deadline, const ClientCall& call, bool ClientCall::*flag) {
+  // A thread with another policy may not yield to the I/O threads, or has a time slice of its own.
+  if (Clock::now() >= deadline || !connections_.IsPolling() || sched_getscheduler(0) != SCHED_OTHER)
+    return;
+  thread_local YieldingPoller poller({.nodes_per_cpu = 1});
+  poller.FinishRound(0, /*expects_input=*/true, ReadTime());
+  std::uint64_t count = 0;
+  const auto is_finished = [&] {
+    count = progress_count_;
+    return Inspect([&](const ClientSession& /*session*/) { return call.*flag; }) ||
+           Clock::now() >= deadline;
+  };
+  const auto has_progress = [&](Time /*now*/) { return progress_count_ != count; };
+  while (!is_finished() && poller.PollUntil(deadline.time_since_epoch(), has_progress)) continue;
+  poller.RestoreTimeSlice();
 }
 
 void SessionDriver::RunTimers(const std::stop_token& stop) {

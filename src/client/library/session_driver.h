@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/adaptive_mutex.h"
+#include "base/cache_lines.h"
 #include "client/library/cluster_requests.h"
 #include "client/library/connection_pool.h"
 #include "client/protocol/client_session.h"
@@ -53,6 +54,10 @@ class SessionDriver final : private SessionHost {
     return result;
   }
 
+  // May precede WaitUntil. While the I/O threads poll, the calling thread does so too, which saves
+  // its wake-up. Measurements: journal/time-decode.md.
+  void PollUntil(TimePoint deadline, const ClientCall& call, bool ClientCall::*flag);
+
   // The next four must be called from the function of Update.
   void DiscardStep(ClientStep& step);
   // The caller has been told all that `step` has to report.
@@ -96,8 +101,9 @@ class SessionDriver final : private SessionHost {
   ClusterRequests& requests_;
   std::function<void(std::exception_ptr)> handle_fatal_error_;
   std::atomic<Time> activity_time_{};
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> progress_count_ = 0;  // Of `has_progress_`.
 
-  AdaptiveMutex mutex_;
+  alignas(kCacheLineBytes) AdaptiveMutex mutex_;
   ClientSession session_;
   std::vector<std::size_t> unwritten_connections_;
   std::vector<bool> is_unwritten_;
