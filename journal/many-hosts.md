@@ -223,3 +223,8 @@ an etcd member stayed at two cores. The first guess was that slow hosts delayed 
 
 **A connection stalled for 30 s.** After `links measure` had saturated 512 hosts, one link carried nothing until the limit for a hung event loop reset it, and the new connection worked at once.
 The cause is unknown. Heartbeats now say whether the event loop runs, and if it does, the limit is 6 s.
+
+## Version 0.5.0 on 64 hosts
+
+**Question.** On eight hosts, decode passes were about 10% slower than with 0.4.0, and one host [could not reproduce that](time-decode.md). Is the release slower than 0.4.0 when each machine has its own kernel and disk,
+and hops have real latency? And do its histories pass when hosts lose power? 64 hosts with one core are the smallest torus with six distinct neighbors and paths of several hops.
