@@ -267,6 +267,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   // Under load, each round finds input on most links, so only the clock starts it.
   void WaitForNextPeriod() {
+    clients_.SetPollingHint({});
     if (node_.GetNextDeadline() > poll_time_ && next_round_time_ > ReadClock()) {
       links_.SleepUntil(next_round_time_);
     } else {
