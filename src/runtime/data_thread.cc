@@ -122,6 +122,8 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
   };
   PlaneLinks links(config_, node_links_, plane);
   PollSet poll_set;
+  const BatchingPolicy batching(config_.link_bytes_per_second / config_.GetPlaneCount(),
+                                config_.emulates_links, /*nodes_per_cpu=*/0);
   MemoryTrimmer trimmer(MemoryTrimmer::Scope::kThread);
   // The first frame faults in the huge page of this thread's pool, which takes milliseconds.
   std::ignore = plane.FillFrame(0, 0, ReadClock());
@@ -156,12 +158,16 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
     link_bytes += links.Transmit(poll_set);
     send_output();
     contention_.RecordStall(poller_.TakeStallTime(), now);
-    const bool expects_input = polling_.ExpectsPlaneInputAfter(
-        {now, link_bytes,
-         plane.GetOpenTokenCount() * config_.GetPlaneCount() * config_.GetResultRowBytes(),
-         plane.GetStepProgress().minimum_duration});
+    const StepProgress progress = plane.GetStepProgress();
+    const std::size_t open_bytes =
+        plane.GetOpenTokenCount() * config_.GetPlaneCount() * config_.GetResultRowBytes();
+    const bool expects_input =
+        polling_.ExpectsPlaneInputAfter({now, link_bytes, open_bytes, progress.minimum_duration});
     poller_.FinishRound(link_bytes, expects_input, now);
     trimmer.FinishRound(link_bytes, now);
+    const Time round_time = batching.GetPipelinedRoundTime(link_bytes, now, progress, open_bytes);
+    if (round_time > now && plane.GetNextDeadline() > now)
+      std::this_thread::sleep_for(round_time - ReadClock());
   }
 }
 
