@@ -25,6 +25,11 @@ void CopyNonTemporal(ByteView bytes, std::uint8_t* destination) {
   std::size_t offset =
       std::min(bytes.size(), (0 - reinterpret_cast<std::uintptr_t>(destination)) % kCacheLineBytes);
   CopyBytes(bytes.first(offset), destination);
+  // The address translations of all pages then overlap.
+  for (std::size_t page_offset = 0; page_offset < bytes.size(); page_offset += 4 << 10) {
+    __builtin_prefetch(&bytes[page_offset]);
+    __builtin_prefetch(destination + page_offset, 0, 0);
+  }
   for (; offset + kCacheLineBytes <= bytes.size(); offset += kCacheLineBytes)
     StreamLine(&bytes[offset], destination + offset);
   CopyBytes(bytes.subspan(offset), destination + offset);
