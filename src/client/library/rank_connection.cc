@@ -20,7 +20,7 @@ constexpr std::size_t kRequestSetBytes = 64 << 10;
 
 // Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
 std::size_t SelectRingBytes(const ClusterSettings& settings) {
-  constexpr std::size_t kClusterRingBytes = 128 << 20;
+  constexpr std::size_t kClusterRingBytes = 256 << 20;
   return std::clamp(std::bit_floor(kClusterRingBytes / settings.machine_count),
                     SharedStream::kMinRingBytes, SharedStream::kMaxRingBytes);
 }

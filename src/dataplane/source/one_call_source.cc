@@ -9,7 +9,10 @@ namespace {
 constexpr std::size_t kWindowBytes = 1 << 20;
 // A data thread waits for a CPU more often than a node with one thread. With a worker, the larger
 // window would overflow its rings. Measurements: journal/row-copies.md, journal/time-fast-links.md.
-constexpr std::size_t kPlaneWindowBytes = 2 << 20;
+constexpr std::size_t kLargeWindowBytes = 2 << 20;
+// Up to this size, nodes with a worker and one thread also get the larger window, and so fewer
+// small rounds.
+constexpr int kMaxLargeWindowMachineCount = 32;
 // A worker reads an expert's weights once for each window, so small clusters have larger ones,
 // unless its calls are cheap.
 constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
@@ -113,8 +116,11 @@ bool OneCallSource::IsWindowOpen() const {
   const std::size_t rank_byte_count = byte_count * GetContext().sharing_count;
   const std::size_t rank_open_count = GetAttempts().GetPendingCount() * GetContext().sharing_count;
   const bool is_builtin = config.expert_mode == ExpertMode::kBuiltin;
-  if (byte_count >=
-          (is_builtin && GetContext().sharing_count > 1 ? kPlaneWindowBytes : kWindowBytes) &&
+  const bool has_large_window =
+      GetContext().sharing_count > 1
+          ? is_builtin
+          : !is_builtin && config.GetMachineCount() <= kMaxLargeWindowMachineCount;
+  if (byte_count >= (has_large_window ? kLargeWindowBytes : kWindowBytes) &&
       (is_builtin || GetContext().are_calls_cheap ||
        rank_byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
     return false;
