@@ -56,6 +56,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Decode latency](decode-latency.md)
 - [Where the time of a decode layer goes](time-decode.md)
 - [Where the time of a step on fast links goes](time-fast-links.md)
+- [The first step](first-step.md)
 - [MXFP8, MXFP4 and NVFP4 rows](block-scaled-rows.md)
 - [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
@@ -134,6 +135,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
 - [Baselines: MPI and the roofline](baselines.md)
+- [Fewer timing constants, and where 15,000 lines went](code-size.md)
 - [A manual for a newcomer](manual.md)
 - [Version 0.5.0 against 0.4.0](measurements-0.5.0.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
