@@ -58,6 +58,8 @@ def test_throughput_excludes_padding_and_refused_tokens(run_hulmesh, tmp_path, c
     summary = report["summary"]
     served_count = round(summary["tokens_per_second_limit"] * seconds)
     # Step 2 refuses 2 tokens of each live machine. Step 1 may have served them before the kill.
-    assert served_count in range(4 * 5 + 3 * 3 + 3 * 3, 4 * 5 + 3 * 5 + 3 * 3 + 1)
+    # On a loaded host, it can even commit before the signal arrives.
+    has_committed = command == "bench" and report["steps"][1]["lost_ranks"] == []
+    assert served_count - (4 * 5 + 3 * 3) in ([4 * 5] if has_committed else range(3 * 3, 3 * 5 + 1))
     if command != "plan":
         assert 0 < summary["tokens_per_second"] * summary["step_seconds_total"] < served_count + 1
