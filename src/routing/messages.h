@@ -23,7 +23,9 @@ struct SourceSample {
   std::vector<MachineId> backup_holders;
   std::uint16_t token_count = 0;
   Bytes expert_ids;  // A result of PackIntegers for [token_count, top_k].
-  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids)
+  // The batch is under half of the source's step, after a fault. Its demand is not typical.
+  bool is_remainder = false;
+  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids, is_remainder)
 };
 
 struct Request {

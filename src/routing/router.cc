@@ -157,6 +157,9 @@ class TreeRouter final : public Router {
     ValidateRequest(request);
     begun_step_ = id;
     auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
+    Layer& layer = layers_[request.layer];
+    if (std::exchange(layer.begun_step, id) != id)
+      layer.begun_token_count = batch->GetUnsentCount();
     const bool limits_link_load = IsAdaptive() && context_.config.link_bytes_per_second > 0;
     if (batch->GetUnsentCount() == 0 || (batch->IsSmall() && !limits_link_load) ||
         context_.graph->GetMemberCount() == 1) {
@@ -174,7 +177,6 @@ class TreeRouter final : public Router {
         demand.GetMeanBytes(false) < kMinPricedTermCount * context_.sizes.GetTermBytes()) {
       return batch;
     }
-    Layer& layer = layers_[request.layer];
     const std::shared_ptr<const Bytes>& surcharges = layer.surcharges;
     const bool has_unpriced_host =
         surcharges && demand.HasUnpricedHost(
@@ -224,6 +226,7 @@ class TreeRouter final : public Router {
     step.sample_quota =
         std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(sample_size / source_count)));
     step.batch = batch.get();
+    step.first_token_count = layer.begun_token_count;
     batch->Attach(step.relay, [this, id, own_batch = batch.get()] {
       const auto found = steps_.find(id);
       if (found != steps_.end() && found->second.batch == own_batch) WithdrawBatch(found->second);
@@ -306,6 +309,8 @@ class TreeRouter final : public Router {
     LayerLevels levels;                       // At the root.
     float start_seconds = 0;                  // As in Wave, like the next.
     float seconds_per_token = 0;
+    RoutingStepId begun_step;           // Of this source's latest batch.
+    std::size_t begun_token_count = 0;  // Of that step's first batch.
     bool was_held = false;
     bool had_unpriced_host = false;  // In this source's latest batch.
   };
@@ -313,6 +318,7 @@ class TreeRouter final : public Router {
     std::shared_ptr<StepRelay> relay;
     Request request;
     PacedBatch* batch = nullptr;
+    std::size_t first_token_count = 0;  // Of this source's first batch.
     std::size_t sample_quota = 0;
     Time expiry_time{};
     std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
@@ -383,6 +389,7 @@ class TreeRouter final : public Router {
 
   static void AnnounceBatch(Step& step) {
     step.samples.push_back(step.batch->MakeSample(step.sample_quota));
+    step.samples.back().is_remainder = 2 * step.batch->GetUnsentCount() < step.first_token_count;
     step.is_urgent |= !step.request.is_optional;
   }
 

@@ -416,6 +416,30 @@ TEST(RouteTest, OnlyARetryAvoidsAnUnresponsiveLink) {
   EXPECT_EQ(count_nodes({}), 3U);
 }
 
+TEST(RouteTest, TokensThatAFaultHasLeftDoNotChangeTheLayersPrices) {
+  const ClusterConfig config = MakeConfig({4, 4, 4}, Policy::kAdaptive);
+  NetworkView view = MakeHealthyView(config.topology);
+  const auto router = MakeIsolatedRouter(config, view, 0, true);
+  Time now{};
+  const auto run_batch = [&](std::uint64_t step_index, std::size_t token_count, ExpertId expert) {
+    const std::vector<ExpertId> expert_ids(token_count * config.top_k, expert);
+    const auto batch = router->BeginBatch(
+        {.job = 1, .index = step_index},
+        {.placement = MakeSharedPlacement(config), .expert_ids = expert_ids, .source_count = 1},
+        false, now);
+    RouteTokens(*router, *batch, now);
+    for (Time time = now; time != kNever; time = router->Poll(now, {})) now = std::max(now, time);
+  };
+  run_batch(0, 8000, 5);
+  CutLink(config.topology, MakeLinkId(42, 0), view);
+  router->BeginEpoch(view, {});
+  const std::vector<float> weights = router->GetLinkWeights();
+  run_batch(0, 2000, 9);
+  EXPECT_EQ(router->GetLinkWeights(), weights);
+  run_batch(1, 2000, 9);
+  EXPECT_NE(router->GetLinkWeights(), weights);
+}
+
 TEST(RouteTest, HolderBehindASlowLinkLosesItsRank) {
   const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
   NetworkView view = MakeHealthyView(config.topology);

@@ -112,6 +112,7 @@ void StepController::AddSamples(std::span<const SourceSample> samples, Time now)
     demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
     if (is_priced_) switch_.AddTokens(request, *context_.graph, sample.source, weight);
     sampled_batch_token_count_ += token_count;
+    if (sample.is_remainder) remainder_token_count_ += token_count;
     token_count_ += token_count;
     source_count_ = std::max(source_count_, ++sample_count_);
     has_new_sources_ = true;
@@ -185,7 +186,8 @@ void StepController::ClassifyDemand() {
   const bool is_similar = demand_.IsSimilarTo(levels_.demand);
   // Prices for other hot hosts are worse than the prior, and their load ratio must not slow the
   // step.
-  if (!is_similar && demand_.HasUnpricedHost(ConvertToSurcharges(levels_.phase))) {
+  if (!is_similar && !IsRemainder() &&
+      demand_.HasUnpricedHost(ConvertToSurcharges(levels_.phase))) {
     levels_ = {.round_trip_time = levels_.round_trip_time};
     earlier_batch_count_ = kPriorBatchCount;
   }
@@ -458,7 +460,7 @@ Wave StepController::MakeWave(Time now) {
   }
   if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());
   wave.is_last = is_sending_finished_ && !IsSolving();
-  if (wave.is_last && objectives_) StoreLevels(wave);
+  if (wave.is_last && objectives_ && !IsRemainder()) StoreLevels(wave);
   if (waves_.size() == kCountedWaveCount) waves_.erase(waves_.begin());
   waves_[next_wave_++] = record;
   return wave;
@@ -469,8 +471,9 @@ void StepController::StoreLevels(Wave& wave) {
                                               sampled_batch_token_count_);
   wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
   const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
-  const double load_ratio =
-      reported_count_ > 0 ? peak_bytes * token_count_ / reported_count_ / switch_bytes_ : 0;
+  const double load_ratio = reported_count_ > kNegligibleShare * token_count_
+                                ? peak_bytes * token_count_ / reported_count_ / switch_bytes_
+                                : 0;
   levels_.load_ratio =
       std::max(load_ratio, std::min(levels_.load_ratio, kPromisedRatio) - kLoadRatioDecay);
   // The next step probably needs the solver too, if the demand has changed or has little margin.

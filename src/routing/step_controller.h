@@ -45,6 +45,10 @@ class StepController {
     return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
   }
   [[nodiscard]] bool IsAwaitingSources() const;
+  // True if most tokens are those that a fault has left. They must not change the layer's prices.
+  [[nodiscard]] bool IsRemainder() const {
+    return 2 * remainder_token_count_ > sampled_batch_token_count_;
+  }
   // True if the router can keep the load promise in this step.
   [[nodiscard]] bool IsSkewed() const;
   // True while the sources wait for the solver's prices.
@@ -115,6 +119,7 @@ class StepController {
   double sampled_batch_token_count_ = 0;
   double solved_batch_token_count_ =
       0;  // The value of the above that the solver has been scheduled for.
+  double remainder_token_count_ = 0;  // Its part from samples with `is_remainder`.
   int solver_token_limit_ = 0;
   Time solver_time_{};  // When its work so far should have ended.
   std::optional<StepObjectives> objectives_;
