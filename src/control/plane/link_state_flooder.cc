@@ -118,7 +118,12 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
     damper_.ClearHoldDown(port);
     local.held_down_ports ^= 1U << port;
   }
+  const auto& capacities = state_.link_states.GetState(state_.machine).capacities;
+  const bool has_new_slow_link = !std::ranges::equal(
+      capacities, local.capacities, [](float old, float next) { return old < 1 || next == 1; });
   if (state_.link_states.SetLocalState(local)) ScheduleFlood();
+  // Its detours begin with the flood, and until then it takes tokens.
+  if (has_new_slow_link && state_.is_member) flood_time_ = now_;
   for (Port port = 0; port < kPortCount; ++port) monitor_.SetRole(port, SelectRole(local, port));
 }
 
