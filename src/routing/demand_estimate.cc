@@ -118,12 +118,13 @@ bool DemandEstimate::HasUnpricedHost(std::span<const float> surcharges) const {
   const auto host = static_cast<MachineId>(std::ranges::max_element(counts_) - counts_.begin());
   const float mean_load = GetMeanLoad();
   if (GetPortLoad(host, kMinDeviationCount) <= mean_load) return false;
-  float max_surcharge = 0;
+  float surcharge_sum = 0;
   for (LinkId link = MakeLinkId(host, 0); link < MakeLinkId(host + 1, 0); ++link)
-    max_surcharge = std::max(max_surcharge, surcharges[context_.graph->GetReverseLink(link)]);
+    surcharge_sum += surcharges[context_.graph->GetReverseLink(link)];
+  const float host_price = 1 + surcharge_sum / context_.graph->GetPortCapacity(host);
   const float mean_price = 1 + std::reduce(surcharges.begin(), surcharges.end()) /
                                    static_cast<float>(context_.graph->GetUsableLinkCount());
-  return 2 * (1 + max_surcharge) < mean_price * ComputePortPrice(host, mean_load);
+  return 2 * host_price < mean_price * ComputePortPrice(host, mean_load);
 }
 
 std::vector<float> DemandEstimate::ComputeSurcharges() const {

@@ -184,7 +184,8 @@ class TreeRouter final : public Router {
     // If the previous step's prices have not followed it, that host is hot only for this source.
     const bool has_shifted =
         !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
-    if (surcharges && !has_shifted) {
+    const bool has_prices = surcharges && !has_shifted;
+    if (has_prices) {
       batch->SetSurcharges(surcharges);
     } else if (IsAdaptive() && !batch->IsSmall()) {
       batch->SetSurcharges(std::make_shared<const Bytes>(
@@ -236,10 +237,10 @@ class TreeRouter final : public Router {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
       const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
-      const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
+      const double bytes = has_prices ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
       const double seconds = context_.ConvertToLinkSeconds(bytes);
       double start_seconds = layer.start_seconds;
-      if (is_paced && IsAdaptive() && !surcharges && context_.is_latest_step_skewed) {
+      if (is_paced && IsAdaptive() && !has_prices && context_.is_latest_step_skewed) {
         const double full_pace_seconds =
             kMinUnslowedSeconds * std::max(1.0, 2 * mean_bytes / peak_bytes);
         start_seconds = full_pace_seconds * full_pace_seconds / seconds;
