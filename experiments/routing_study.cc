@@ -43,8 +43,8 @@ const std::map<std::string, float RoutingOptions::*> kOptionFields{
     {"sample_size", &RoutingOptions::sample_size},
     {"solver_gain", &RoutingOptions::solver_gain},
     {"known_batch_count", &RoutingOptions::known_batch_count},
-    {"min_wave_milliseconds", &RoutingOptions::min_wave_milliseconds},
-    {"wave_spacing", &RoutingOptions::wave_spacing},
+    {"min_wave_milliseconds", &RoutingOptions::min_price_update_milliseconds},
+    {"wave_spacing", &RoutingOptions::price_update_spacing},
     {"paced_share", &RoutingOptions::paced_share},
 };
 
@@ -262,14 +262,14 @@ std::string FormatMeans(std::span<const StepResult> results) {
   const double token_count = get_traffic_mean(&PlannedTraffic::token_count);
   return fmt::format(
       "load {:.3f} overlapped {:.3f} peak/mean {:.3f} links {:.2f} (exact {:.2f}) depth {:.1f} "
-      "link {:.3f} s, sent {:.3f} s, waves {:.0f} control {:.1f} MB cpu {:.2f} s",
+      "link {:.3f} s, sent {:.3f} s, price updates {:.0f} control {:.1f} MB cpu {:.2f} s",
       get_mean(&StepResult::load_ratio), get_mean(&StepResult::overlapped_ratio),
       get_mean(&StepResult::peak_over_mean),
       get_traffic_mean(&PlannedTraffic::tree_link_count) / token_count,
       get_mean(&StepResult::exact_tree_size),
       get_traffic_mean(&PlannedTraffic::tree_depth_sum) / token_count,
       get_mean(&StepResult::busiest_link_seconds), get_traffic_mean(&PlannedTraffic::send_seconds),
-      get_traffic_mean(&PlannedTraffic::wave_count),
+      get_traffic_mean(&PlannedTraffic::price_update_count),
       get_traffic_mean(&PlannedTraffic::control_bytes) / 1e6,
       get_traffic_mean(&PlannedTraffic::planner_seconds));
 }

@@ -7,7 +7,7 @@ Version 0.5.0 was to have no more lines than 0.4.0 (4bc7132), and a third fewer 
 
 | | 4bc7132 | Before this work | After | Target |
 |---|---|---|---|---|
-| Lines without tests | 101,399 | 116,745 | 116,733 | 101,399 |
+| Lines without tests | 101,399 | 116,745 | 116,764 | 101,399 |
 | Timing constants, outside tests and the simulator | 225 | 198 | 158 (-30%) | 150 |
 | The same, with those declared with braces or as `Timeout` | 263 | 230 | 185 (-30%) | 175 |
 
@@ -54,6 +54,7 @@ Eight more would reach the target, but only by tying unrelated timeouts together
 | Set operations on each layer's experts, written three times; the quorum read, twice; two constructors of `EtcdConnection` | -56 |
 | The shared policies above, and the longer standard names. Two new headers cost more than the short loops that they replace | +39 |
 | The derived timeouts | +5 |
+| `PriceUpdate` and `link_penalties` instead of `Wave` and `surcharges`, as earlier entries call them | +31 |
 
 We expected thousands, from the overlaps that a review of 0.4.0 had listed. The large ones had gone already: the inference of weight writes and gradients (-1,694),
 surplus copies and stalled holders (-346), the dampers, the rules for stalled links, holding and the worker's batch wait. Four searches found no others:

@@ -113,32 +113,32 @@ bool DemandEstimate::IsSimilarTo(const Shares& other) const {
   return true;
 }
 
-bool DemandEstimate::HasUnpricedHost(std::span<const float> surcharges) const {
+bool DemandEstimate::HasUnpricedHost(std::span<const float> link_penalties) const {
   constexpr float kMinDeviationCount = 3;
   const auto host = static_cast<MachineId>(std::ranges::max_element(counts_) - counts_.begin());
   const float mean_load = GetMeanLoad();
   if (GetPortLoad(host, kMinDeviationCount) <= mean_load) return false;
-  float surcharge_sum = 0;
+  float penalty_sum = 0;
   for (LinkId link = MakeLinkId(host, 0); link < MakeLinkId(host + 1, 0); ++link)
-    surcharge_sum += surcharges[context_.graph->GetReverseLink(link)];
-  const float host_price = 1 + surcharge_sum / context_.graph->GetPortCapacity(host);
-  const float mean_price = 1 + std::reduce(surcharges.begin(), surcharges.end()) /
+    penalty_sum += link_penalties[context_.graph->GetReverseLink(link)];
+  const float host_price = 1 + penalty_sum / context_.graph->GetPortCapacity(host);
+  const float mean_price = 1 + std::reduce(link_penalties.begin(), link_penalties.end()) /
                                    static_cast<float>(context_.graph->GetUsableLinkCount());
   return 2 * host_price < mean_price * ComputePortPrice(host, mean_load);
 }
 
-std::vector<float> DemandEstimate::ComputeSurcharges() const {
+std::vector<float> DemandEstimate::ComputeLinkPenalties() const {
   const LinkGraph& graph = *context_.graph;
   const float mean_load = GetMeanLoad();
-  std::vector<float> surcharges(graph.GetLinkIdCount());
+  std::vector<float> link_penalties(graph.GetLinkIdCount());
   for (std::size_t machine = 0; machine < counts_.size(); ++machine) {
     if (counts_[machine] <= mean_load) continue;
-    const float surcharge = ComputePortPrice(machine, mean_load) - 1;
+    const float penalty = ComputePortPrice(machine, mean_load) - 1;
     for (int port = 0; port < kPortCount; ++port) {
-      surcharges[graph.GetReverseLink(MakeLinkId(static_cast<int>(machine), port))] = surcharge;
+      link_penalties[graph.GetReverseLink(MakeLinkId(static_cast<int>(machine), port))] = penalty;
     }
   }
-  return surcharges;
+  return link_penalties;
 }
 
 }  // namespace hulmesh

@@ -29,11 +29,11 @@ class DemandEstimate {
   [[nodiscard]] double GetPeakBytes(bool is_two_call) const;
   // Returns the mean link's bytes in the combine phase, with each sum counted as one term.
   [[nodiscard]] double GetMeanCombineBytes() const;
-  // Returns a surcharge for each edge that keeps transit traffic off the links of busy hosts.
-  [[nodiscard]] std::vector<float> ComputeSurcharges() const;
-  // Returns true if the busiest machine is hot beyond sampling error, and `surcharges` give its
-  // edges under half of the relative price that ComputeSurcharges does.
-  [[nodiscard]] bool HasUnpricedHost(std::span<const float> surcharges) const;
+  // Returns a link penalty for each edge that keeps transit traffic off the links of busy hosts.
+  [[nodiscard]] std::vector<float> ComputeLinkPenalties() const;
+  // Returns true if the busiest machine is hot beyond sampling error, and `link_penalties` give its
+  // edges under half of the relative price that ComputeLinkPenalties does.
+  [[nodiscard]] bool HasUnpricedHost(std::span<const float> link_penalties) const;
   [[nodiscard]] Shares GetShares() const;
   // Returns false if some machine's share differs by more than sampling explains.
   [[nodiscard]] bool IsSimilarTo(const Shares& other) const;
@@ -43,7 +43,7 @@ class DemandEstimate {
   [[nodiscard]] float GetMeanLoad() const;
   // Returns the records on each link of `machine`, less `deviation_count` sampling errors.
   [[nodiscard]] float GetPortLoad(MachineId machine, float deviation_count = 1) const;
-  // Returns 1 plus the surcharge of each edge into `machine`.
+  // Returns 1 plus the link penalty of each edge into `machine`.
   [[nodiscard]] float ComputePortPrice(MachineId machine, float mean_load) const;
 
   const RoutingContext& context_;

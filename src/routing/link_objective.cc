@@ -49,7 +49,7 @@ void LinkObjective::RaiseRecoveredLevels(std::span<const std::int32_t> priced_de
   };
   raise_levels(levels_);
   raise_levels(iterate_);
-  for (auto& [wave, levels] : wave_levels_) raise_levels(levels);
+  for (auto& [price_update, levels] : price_update_levels_) raise_levels(levels);
   MoveLevels(levels_, 0);
 }
 
@@ -76,15 +76,15 @@ void LinkObjective::ApplyReportedLoads(Vector loads, const Progress& progress, f
       MapLinks(loads.size(), [&](LinkId link) { return loads[link] - reported_loads_[link]; });
   reported_loads_ = std::move(loads);
   float token_count = 0;
-  for (const auto& [wave, count] : progress.reported_counts) token_count += count;
+  for (const auto& [price_update, count] : progress.reported_counts) token_count += count;
   if (weight <= 0 || token_count <= 0) return;
   const Vector errors = ComputeErrors(
       increase, ComputeTarget(reported_loads_) * token_count / progress.total_reported_count);
   Vector targets = ComputeGains();
   for (LinkId link = 0; link < targets.size(); ++link)
     targets[link] *= std::min(1.0F, errors[link]);
-  for (const auto& [wave, count] : progress.reported_counts) {
-    const Vector& levels = GetWaveLevels(wave);
+  for (const auto& [price_update, count] : progress.reported_counts) {
+    const Vector& levels = GetPriceUpdateLevels(price_update);
     for (LinkId link = 0; link < targets.size(); ++link)
       targets[link] += count / token_count * levels[link];
   }
@@ -93,12 +93,13 @@ void LinkObjective::ApplyReportedLoads(Vector loads, const Progress& progress, f
 }
 
 // A backlog is in tokens. It includes what the prices in flight will add, as in a Smith predictor.
-const Vector& LinkObjective::ComputeWaveLevels(std::uint32_t wave, const Progress& progress) {
+const Vector& LinkObjective::ComputePriceUpdateLevels(std::uint32_t price_update,
+                                                      const Progress& progress) {
   const Vector gains = ComputeGains();
   Vector backlogs = ComputeErrors(reported_loads_, ComputeTarget(reported_loads_));
   for (float& backlog : backlogs) backlog *= progress.total_reported_count;
-  for (const auto& [pending_wave, count] : progress.pending_counts) {
-    const Vector& pending = GetWaveLevels(pending_wave);
+  for (const auto& [pending_price_update, count] : progress.pending_counts) {
+    const Vector& pending = GetPriceUpdateLevels(pending_price_update);
     for (LinkId link = 0; link < gains.size(); ++link) {
       backlogs[link] += count * (levels_[link] - pending[link]) / gains[link];
     }
@@ -110,8 +111,9 @@ const Vector& LinkObjective::ComputeWaveLevels(std::uint32_t wave, const Progres
   });
   NormalizeLevels(levels);
   for (float& level : levels) level = std::max(0.0F, level);
-  if (wave_levels_.size() == kCountedWaveCount) wave_levels_.erase(wave_levels_.begin());
-  return wave_levels_[wave] = std::move(levels);
+  if (price_update_levels_.size() == kCountedPriceUpdateCount)
+    price_update_levels_.erase(price_update_levels_.begin());
+  return price_update_levels_[price_update] = std::move(levels);
 }
 
 Vector LinkObjective::ComputeErrors(const Vector& loads, float target) const {
@@ -127,10 +129,11 @@ Vector LinkObjective::ComputeGains() const {
   });
 }
 
-// Sources had their own prices before the first of these waves, and were meant to have about these.
-const Vector& LinkObjective::GetWaveLevels(std::uint32_t wave) const {
-  const auto found = wave_levels_.find(wave);
-  return found != wave_levels_.end() ? found->second : levels_;
+// Sources had their own prices before the first of these price updates, and were meant to have
+// about these.
+const Vector& LinkObjective::GetPriceUpdateLevels(std::uint32_t price_update) const {
+  const auto found = price_update_levels_.find(price_update);
+  return found != price_update_levels_.end() ? found->second : levels_;
 }
 
 void LinkObjective::MoveLevels(const Vector& targets, float weight) {
@@ -153,9 +156,9 @@ void LinkObjective::NormalizeLevels(Vector& levels) const {
     float square_sum = 0;
     float derivative = 0;
     for (const float weight : weights) {
-      const float surcharge = std::max(0.0F, scale * weight - 1);
-      square_sum += surcharge * surcharge;
-      derivative += surcharge * weight;
+      const float penalty = std::max(0.0F, scale * weight - 1);
+      square_sum += penalty * penalty;
+      derivative += penalty * weight;
     }
     excess = std::sqrt(square_sum) - norm;
     scale -= excess * std::sqrt(square_sum) / derivative;

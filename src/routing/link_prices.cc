@@ -9,7 +9,7 @@
 namespace hulmesh {
 namespace {
 
-// A code is the logarithm of 1 + surcharge / kLinearRange, in fixed point.
+// A code is the logarithm of 1 + link penalty / kLinearRange, in fixed point.
 constexpr float kLinearRange = 0.3F;
 constexpr float kStaticCodesPerLevel = 51;
 constexpr std::size_t kStaticCodeCount = 256;
@@ -27,10 +27,10 @@ constexpr float kMinSlowEdgeCostRatio = 1.5F;
 // transit traffic off it.
 constexpr int kAvoidedHopCount = 8;
 
-float Encode(float surcharge, float codes_per_level, std::size_t code_count) {
-  if (surcharge <= 0) return 0;
+float Encode(float penalty, float codes_per_level, std::size_t code_count) {
+  if (penalty <= 0) return 0;
   return std::min(static_cast<float>(code_count - 1),
-                  codes_per_level * std::log(1 + surcharge / kLinearRange) + 0.5F);
+                  codes_per_level * std::log(1 + penalty / kLinearRange) + 0.5F);
 }
 
 std::vector<float> MakeDecodingTable(float codes_per_level, std::size_t code_count) {
@@ -118,43 +118,43 @@ void RaiseRecoveredPrices(const LinkGraph& graph, std::span<const std::int32_t> 
   }
 }
 
-Bytes EncodeSurcharges(std::span<const float> surcharges, const LinkGraph& graph) {
+Bytes EncodeLinkPenalties(std::span<const float> link_penalties, const LinkGraph& graph) {
   std::vector<std::int32_t> codes = RateEdgeDefects(graph);
   for (LinkId edge = 0; edge < codes.size(); ++edge) {
     codes[edge] = static_cast<std::int32_t>(kMessageCodeCount * codes[edge]) +
                   static_cast<std::int32_t>(
-                      Encode(surcharges[edge], kMessageCodesPerLevel, kMessageCodeCount));
+                      Encode(link_penalties[edge], kMessageCodesPerLevel, kMessageCodeCount));
   }
   return PackIntegers(codes);
 }
 
-std::vector<float> DecodeSurcharges(ByteView encoded, const LinkGraph& graph,
-                                    const Placement* placement, int layer) {
+std::vector<float> DecodeLinkPenalties(ByteView encoded, const LinkGraph& graph,
+                                       const Placement* placement, int layer) {
   static const std::vector<float> kTable =
       MakeDecodingTable(kMessageCodesPerLevel, kMessageCodeCount);
   std::vector<std::int32_t> codes(graph.GetLinkIdCount());
   AddPackedIntegers(encoded, codes);
-  std::vector<float> surcharges(codes.size());
+  std::vector<float> link_penalties(codes.size());
   for (LinkId edge = 0; edge < codes.size(); ++edge) {
     const auto code = static_cast<std::uint32_t>(codes[edge]);
-    surcharges[edge] = kTable[code % kMessageCodeCount];
+    link_penalties[edge] = kTable[code % kMessageCodeCount];
     codes[edge] = static_cast<std::int32_t>(code / kMessageCodeCount);
   }
-  RaiseRecoveredPrices(graph, codes, placement, layer, surcharges);
-  return surcharges;
+  RaiseRecoveredPrices(graph, codes, placement, layer, link_penalties);
+  return link_penalties;
 }
 
-Bytes EncodeStaticSurcharges(std::span<const float> surcharges) {
+Bytes EncodeStaticLinkPenalties(std::span<const float> link_penalties) {
   Bytes codes;
-  for (const float surcharge : surcharges) {
+  for (const float penalty : link_penalties) {
     codes.push_back(
-        static_cast<std::uint8_t>(Encode(surcharge, kStaticCodesPerLevel, kStaticCodeCount)));
+        static_cast<std::uint8_t>(Encode(penalty, kStaticCodesPerLevel, kStaticCodeCount)));
   }
   return codes;
 }
 
 std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config, const LinkGraph& graph,
-                                   std::span<const float> surcharges) {
+                                   std::span<const float> link_penalties) {
   const auto convert_to_cost = [](float hop_count) {
     return static_cast<Cost>(std::min<float>(kMaxLinkCost, kHopCost * hop_count + 0.5F));
   };
@@ -167,14 +167,13 @@ std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config, const LinkGraph&
   }
   if (config.policy == Policy::kEcmp || config.policy == Policy::kDimensionOrder) return costs;
   if (config.policy == Policy::kAdaptive) {
-    std::ranges::transform(surcharges, costs.begin(),
-                           [&](float surcharge) { return convert_to_cost(1 + surcharge); });
+    std::ranges::transform(link_penalties, costs.begin(),
+                           [&](float penalty) { return convert_to_cost(1 + penalty); });
     for (const LinkId edge : graph.GetSlowEdges()) {
       const float capacity = graph.GetEdgeCapacity(edge);
       const bool has_detour = GetMeasuredEdgeCapacity(graph, edge) < capacity;
-      const float surcharge = surcharges.empty() ? 0 : surcharges[edge];
-      costs[edge] =
-          convert_to_cost((1 + surcharge) / capacity + (has_detour ? kDetourHopCount : 0));
+      const float penalty = link_penalties.empty() ? 0 : link_penalties[edge];
+      costs[edge] = convert_to_cost((1 + penalty) / capacity + (has_detour ? kDetourHopCount : 0));
     }
     for (const LinkId edge : graph.GetSlowEdges()) {
       // An edge with one healthy direction stays useful, and detours take the other one's tokens.

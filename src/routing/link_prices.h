@@ -6,8 +6,8 @@
 #include "routing/distance_table.h"
 #include "topology/cluster_config.h"
 
-// An edge costs one hop plus its *surcharge*, divided by its capacity. All vectors have one entry
-// per LinkId.
+// An edge costs one hop plus its *link penalty*, divided by its capacity. All vectors have one
+// entry per LinkId.
 namespace hulmesh {
 
 // Returns a number for each edge that is 0 if it is healthy, and falls whenever a change of the
@@ -20,20 +20,21 @@ namespace hulmesh {
 void RaiseRecoveredPrices(const LinkGraph& graph, std::span<const std::int32_t> priced_defects,
                           const Placement* placement, int layer, std::span<float> prices);
 
-// Returns the surcharges of a message, with the defects of the `graph` for which they are.
-[[nodiscard]] Bytes EncodeSurcharges(std::span<const float> surcharges, const LinkGraph& graph);
+// Returns the link penalties of a message, with the defects of the `graph` for which they are.
+[[nodiscard]] Bytes EncodeLinkPenalties(std::span<const float> link_penalties,
+                                        const LinkGraph& graph);
 // Returns them for `graph`, as RaiseRecoveredPrices. Empty `encoded` gives zeros. Throws
 // CorruptData.
-[[nodiscard]] std::vector<float> DecodeSurcharges(ByteView encoded, const LinkGraph& graph,
-                                                  const Placement* placement, int layer);
+[[nodiscard]] std::vector<float> DecodeLinkPenalties(ByteView encoded, const LinkGraph& graph,
+                                                     const Placement* placement, int layer);
 
-// Returns `surcharges` in the format of ClusterConfig::static_link_prices.
-[[nodiscard]] Bytes EncodeStaticSurcharges(std::span<const float> surcharges);
+// Returns `link_penalties` in the format of ClusterConfig::static_link_prices.
+[[nodiscard]] Bytes EncodeStaticLinkPenalties(std::span<const float> link_penalties);
 
-// Returns the cost of each edge. Only Policy::kAdaptive follows `surcharges`, which may be empty,
-// and the measured capacities.
+// Returns the cost of each edge. Only Policy::kAdaptive follows `link_penalties`, which may be
+// empty, and the measured capacities.
 [[nodiscard]] std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config,
                                                  const LinkGraph& graph,
-                                                 std::span<const float> surcharges);
+                                                 std::span<const float> link_penalties);
 
 }  // namespace hulmesh

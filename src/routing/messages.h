@@ -5,16 +5,16 @@
 #include "routing/router.h"
 
 // The messages between routers, on the edges of the spanning tree. A source with a long step sends
-// a Request up, with a sample of its tokens. The root sends Waves down, and each machine answers
-// each with one Report, when it has those of its children.
+// a Request up, with a sample of its tokens. The root sends PriceUpdates down, and each machine
+// answers each with one Report, when it has those of its children.
 namespace hulmesh {
 
-inline constexpr std::uint32_t kMaxWavesInFlight = 4;
-// A report counts tokens by their wave's number modulo this.
-inline constexpr std::uint32_t kCountedWaveCount = 8;
-static_assert(kCountedWaveCount >= kMaxWavesInFlight + 2);
+inline constexpr std::uint32_t kMaxPriceUpdatesInFlight = 4;
+// A report counts tokens by their price update's number modulo this.
+inline constexpr std::uint32_t kCountedPriceUpdateCount = 8;
+static_assert(kCountedPriceUpdateCount >= kMaxPriceUpdatesInFlight + 2);
 
-enum class MessageType : std::uint8_t { kRequest, kWave, kReport };
+enum class MessageType : std::uint8_t { kRequest, kPriceUpdate, kReport };
 
 // Some random tokens of one source's batch.
 struct SourceSample {
@@ -44,38 +44,39 @@ struct Request {
 // When a source sends the tokens that are not due yet.
 struct SendSchedule {
   float released_share = 0;     // This share of them is due at once.
-  float timeout_seconds = 0;    // Unless another wave arrives within this time,
+  float timeout_seconds = 0;    // Unless another price update arrives within this time,
   float remaining_seconds = 0;  // the others are then spread over this time.
   float expected_seconds = 0;   // The time of the step's busiest link.
   HULMESH_FIELDS(released_share, timeout_seconds, remaining_seconds, expected_seconds)
 };
 
-struct Wave {
+struct PriceUpdate {
   RoutingStepId step;
   std::uint16_t layer = 0;
-  // Consecutive within a step. If a step's waves start again, they have higher numbers.
+  // Consecutive within a step. If a step's price updates start again, they have higher numbers.
   std::uint32_t number = 0;
-  bool is_last = false;                  // The last wave gets no report.
+  bool is_last = false;                  // The last price update gets no report.
   std::optional<SendSchedule> schedule;  // Empty while the root has no estimate.
-  // Empty, or results of EncodeSurcharges: for the step's next tokens, and for the layer's next
+  // Empty, or results of EncodeLinkPenalties: for the step's next tokens, and for the layer's next
   // step.
-  Bytes surcharges;
-  Bytes layer_surcharges;
-  // In the last wave: the least time over which sources spread the layer's next step until a wave.
+  Bytes link_penalties;
+  Bytes layer_penalties;
+  // In the last price update: the least time over which sources spread the layer's next step until
+  // a price update.
   float start_seconds = 0;
-  // In the last wave: the time of the busiest link over the tokens of the mean source.
+  // In the last price update: the time of the busiest link over the tokens of the mean source.
   float seconds_per_token = 0;
-  bool is_skewed = false;  // In the last wave: the mean link allows the load promise.
-  HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
+  bool is_skewed = false;  // In the last price update: the mean link allows the load promise.
+  HULMESH_FIELDS(step, layer, number, is_last, schedule, link_penalties, layer_penalties,
                  start_seconds, seconds_per_token, is_skewed)
 };
 
 // What has happened in a subtree since its last report.
 struct Report {
   RoutingStepId step;
-  std::uint32_t wave = 0;
+  std::uint32_t price_update = 0;
   Bytes counters;  // A result of PackIntegers for the values of CounterLayout.
-  HULMESH_FIELDS(step, wave, counters)
+  HULMESH_FIELDS(step, price_update, counters)
 };
 
 // The indexes of the counters of a Report.
@@ -93,12 +94,12 @@ class CounterLayout {
   static constexpr int kTermsPerOfferedUnit = 4;
 
   // The index of the number of announced tokens that will not be sent.
-  static constexpr std::uint32_t kWithdrawnCountIndex = kCountedWaveCount;
+  static constexpr std::uint32_t kWithdrawnCountIndex = kCountedPriceUpdateCount;
   // The index of the number of sources that have begun the step so far.
   static constexpr std::uint32_t kSourceCountIndex = kWithdrawnCountIndex + 1;
-  // Returns the index of the count of tokens that were routed on the prices of `wave`.
-  static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) {
-    return wave % kCountedWaveCount;
+  // Returns the index of the count of tokens that were routed on the prices of `price_update`.
+  static constexpr std::uint32_t GetRoutedIndex(std::uint32_t price_update) {
+    return price_update % kCountedPriceUpdateCount;
   }
 
   explicit CounterLayout(int link_id_count) : link_id_count_(link_id_count) {}

@@ -37,14 +37,14 @@ float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration 
 }  // namespace
 
 std::span<const Cost> CostCache::GetCosts(const RoutingContext& context, int layer,
-                                          const std::shared_ptr<const Bytes>& surcharges) {
-  if (graph_ != context.graph || surcharges_ != surcharges) {
+                                          const std::shared_ptr<const Bytes>& link_penalties) {
+  if (graph_ != context.graph || link_penalties_ != link_penalties) {
     graph_ = context.graph;
-    surcharges_ = surcharges;
-    costs_ = ComputeLinkCosts(
-        context.config, *graph_,
-        surcharges ? DecodeSurcharges(*surcharges, *graph_, context.placement.get(), layer)
-                   : std::vector<float>());
+    link_penalties_ = link_penalties;
+    costs_ = ComputeLinkCosts(context.config, *graph_,
+                              link_penalties ? DecodeLinkPenalties(*link_penalties, *graph_,
+                                                                   context.placement.get(), layer)
+                                             : std::vector<float>());
   }
   return costs_;
 }
@@ -130,7 +130,7 @@ double PacedBatch::GetDueCount(Time time) const {
 
 std::size_t PacedBatch::GetNextBlockSize() const {
   std::size_t size = context_.builder.GetBlockSize();
-  if (initial_surcharges_) size = std::clamp<std::size_t>(tokens_.size() / kMinBlockCount, 1, size);
+  if (initial_penalties_) size = std::clamp<std::size_t>(tokens_.size() / kMinBlockCount, 1, size);
   return std::min(size, GetUnsentCount());
 }
 
@@ -181,11 +181,11 @@ void PacedBatch::RouteBlock() {
   for (std::size_t index = 0; index < block_.size(); ++index) {
     queries[index] = {&request_, context_.machine, tokens_[block_start_ + index]};
   }
-  const std::shared_ptr<const Bytes>& surcharges =
-      relay_ && relay_->GetSurcharges() ? relay_->GetSurcharges() : initial_surcharges_;
-  const std::span<const Cost> costs =
-      (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, request_.layer, surcharges);
-  const bool rotates_ports = surcharges && context_.config.link_bytes_per_second > 0 &&
+  const std::shared_ptr<const Bytes>& link_penalties =
+      relay_ && relay_->GetLinkPenalties() ? relay_->GetLinkPenalties() : initial_penalties_;
+  const std::span<const Cost> costs = (link_penalties ? costs_ : unpriced_costs_)
+                                          .GetCosts(context_, request_.layer, link_penalties);
+  const bool rotates_ports = link_penalties && context_.config.link_bytes_per_second > 0 &&
                              block_.size() == 1 && tokens_.size() < 2 * kMinBlockCount;
   context_.builder.RouteBlock(*context_.graph,
                               rotates_ports ? std::span<const Cost>(RotateHostPorts(costs)) : costs,

@@ -9,16 +9,16 @@
 
 namespace hulmesh {
 
-// The costs of one set of surcharges on one view, computed when first needed.
+// The costs of one set of link penalties on one view, computed when first needed.
 class CostCache {
  public:
-  // `surcharges` is null, or a result of EncodeSurcharges for `layer`.
+  // `link_penalties` is null, or a result of EncodeLinkPenalties for `layer`.
   std::span<const Cost> GetCosts(const RoutingContext& context, int layer,
-                                 const std::shared_ptr<const Bytes>& surcharges);
+                                 const std::shared_ptr<const Bytes>& link_penalties);
 
  private:
   std::shared_ptr<const LinkGraph> graph_;
-  std::shared_ptr<const Bytes> surcharges_;
+  std::shared_ptr<const Bytes> link_penalties_;
   SharedVector<Cost> costs_;
 };
 
@@ -46,9 +46,9 @@ class PacedBatch final : public BatchRouter {
   [[nodiscard]] std::size_t GetUnsentCount() const { return tokens_.size() - sent_count_; }
   // Returns up to `quota` of the unsent tokens.
   [[nodiscard]] SourceSample MakeSample(std::size_t quota) const;
-  // Sets the surcharges that apply until a relay has any.
-  void SetSurcharges(std::shared_ptr<const Bytes> surcharges) {
-    initial_surcharges_ = std::move(surcharges);
+  // Sets the link penalties that apply until a relay has any.
+  void SetLinkPenalties(std::shared_ptr<const Bytes> link_penalties) {
+    initial_penalties_ = std::move(link_penalties);
   }
   // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
   // `on_destruction`.
@@ -75,7 +75,7 @@ class PacedBatch final : public BatchRouter {
   std::size_t sent_count_ = 0;
 
   std::shared_ptr<StepRelay> relay_;
-  std::shared_ptr<const Bytes> initial_surcharges_;
+  std::shared_ptr<const Bytes> initial_penalties_;
   std::function<void()> on_destruction_;
   CostCache costs_;
   std::vector<std::uint8_t> use_counts_;  // Records on each edge; empty without RotateHostPorts.

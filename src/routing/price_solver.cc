@@ -9,14 +9,14 @@
 namespace hulmesh {
 namespace {
 
-// Returns the share of an overlap surcharge that the reverse edge pays for its dispatch.
+// Returns the share of an overlap link penalty that the reverse edge pays for its dispatch.
 float GetDispatchShare(const RecordSizes& sizes) {
   return sizes.GetDispatchBytes() / sizes.GetTermBytes();
 }
 
 }  // namespace
 
-std::vector<float> ConvertToSurcharges(std::vector<float> levels) {
+std::vector<float> ConvertToLinkPenalties(std::vector<float> levels) {
   for (float& level : levels) level = std::exp(std::max(0.0F, level)) - 1;
   return levels;
 }
@@ -29,14 +29,14 @@ StepObjectives::StepObjectives(const RoutingContext& routing_context, const Laye
 
 std::vector<float> StepObjectives::CombineLevels(const std::vector<float>& phase_levels,
                                                  const std::vector<float>& overlap_levels) const {
-  const std::vector<float> overlap_surcharges = ConvertToSurcharges(overlap_levels);
-  std::vector<float> surcharges = ConvertToSurcharges(phase_levels);
+  const std::vector<float> overlap_penalties = ConvertToLinkPenalties(overlap_levels);
+  std::vector<float> link_penalties = ConvertToLinkPenalties(phase_levels);
   const float dispatch_share = GetDispatchShare(context.sizes);
-  for (LinkId edge = 0; edge < surcharges.size(); ++edge) {
-    surcharges[edge] += overlap_surcharges[edge] +
-                        dispatch_share * overlap_surcharges[context.graph->GetReverseLink(edge)];
+  for (LinkId edge = 0; edge < link_penalties.size(); ++edge) {
+    link_penalties[edge] += overlap_penalties[edge] +
+                            dispatch_share * overlap_penalties[context.graph->GetReverseLink(edge)];
   }
-  return surcharges;
+  return link_penalties;
 }
 
 std::pair<std::vector<float>, std::vector<float>> StepObjectives::ScaleLoads(

@@ -18,11 +18,11 @@ struct LayerLevels {
   std::shared_ptr<const LinkGraph> graph;
   std::shared_ptr<const Placement> placement;
   double load_ratio = 0;       // A decaying maximum of its steps' estimated load ratios.
-  Duration round_trip_time{};  // Of the last answered wave.
+  Duration round_trip_time{};  // Of the last answered price update.
   double bound_ratio = 0;      // A moving average of its steps' lower bounds on the ratio.
 };
 
-[[nodiscard]] std::vector<float> ConvertToSurcharges(std::vector<float> levels);
+[[nodiscard]] std::vector<float> ConvertToLinkPenalties(std::vector<float> levels);
 
 // The two objectives of a step. With the busier phase alone, both phases would fill the same links,
 // and the step would take up to 1.4 times as long.
@@ -30,7 +30,7 @@ struct StepObjectives {
   // `context` must outlive the objectives.
   StepObjectives(const RoutingContext& context, const LayerLevels& levels);
 
-  // Returns the surcharge of each edge.
+  // Returns the link penalty of each edge.
   [[nodiscard]] std::vector<float> CombineLevels(const std::vector<float>& phase_levels,
                                                  const std::vector<float>& overlap_levels) const;
   // Returns the loads of `phase` and of `overlap`.

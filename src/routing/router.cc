@@ -25,16 +25,17 @@ constexpr double kMaxOwnEstimateError = 2;
 // Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
 // them.
 constexpr float kMinPricedTermCount = 30;
-// Waves are worth their bytes only if a link can carry this many messages within kControlShare.
+// Price updates are worth their bytes only if a link can carry this many messages within
+// kControlShare.
 constexpr int kMinMessageCount = 3;
 // Short steps accumulate that budget if their mean link carries the bytes of this many messages.
 constexpr int kMinStepMessageCount = 10;
-// Short steps get waves, which update their layer's prices, after this time without any.
+// Short steps get price updates, which update their layer's prices, after this time without any.
 constexpr Duration kRefreshInterval = 200ms;
 // A source keeps the counts of a short step for that long, in case another source has asked.
 constexpr Duration kShortStepLifetime = 500ms;
 
-// A report waits this long for the caller to send the tokens that its wave has released.
+// A report waits this long for the caller to send the tokens that its price update has released.
 constexpr Duration kMaxReportDelay = 2ms;
 
 // A holder loses its rank only if its path costs this many times the best one, with and without
@@ -101,19 +102,19 @@ class TreeRouter final : public Router {
     const auto type = Reader(content).Take<MessageType>();
     const bool is_from_parent = port == position_.parent_port;
     Require<CorruptData>(
-        type <= MessageType::kReport && (type == MessageType::kWave) == is_from_parent,
+        type <= MessageType::kReport && (type == MessageType::kPriceUpdate) == is_from_parent,
         "unexpected routing message of type={} on port={}", static_cast<int>(type), port);
     content = content.subspan(sizeof(type));
     if (type == MessageType::kRequest) {
       auto request = Decode<Request>(content);
       RequireLayer(request.layer);
       HandleRequest(std::move(request), now);
-    } else if (type == MessageType::kWave) {
-      const auto wave = Decode<Wave>(content);
-      RequireLayer(wave.layer);
-      ValidatePackedIntegers(wave.surcharges, context_.GetLinkIdCount());
-      ValidatePackedIntegers(wave.layer_surcharges, context_.GetLinkIdCount());
-      HandleWave(wave, now);
+    } else if (type == MessageType::kPriceUpdate) {
+      const auto price_update = Decode<PriceUpdate>(content);
+      RequireLayer(price_update.layer);
+      ValidatePackedIntegers(price_update.link_penalties, context_.GetLinkIdCount());
+      ValidatePackedIntegers(price_update.layer_penalties, context_.GetLinkIdCount());
+      HandlePriceUpdate(price_update, now);
     } else {
       auto report = Decode<Report>(content);
       const auto step = steps_.find(report.step);
@@ -128,15 +129,15 @@ class TreeRouter final : public Router {
       Step& step = entry->second;
       if (step.is_urgent) SendSamples(step, now);
       if (step.batch != nullptr && step.batch->GetNextSendTime() <= now &&
-          now < step.wave_time + kMaxReportDelay) {
-        deadline = std::min(deadline, step.wave_time + kMaxReportDelay);
+          now < step.price_update_time + kMaxReportDelay) {
+        deadline = std::min(deadline, step.price_update_time + kMaxReportDelay);
       } else {
         SendReports(step, now, links);
       }
       if (step.controller) {
-        if (const std::optional<Wave> wave = step.controller->Poll(now)) {
-          if (wave->is_last) step.controller.reset();
-          HandleWave(*wave, now);
+        if (const std::optional<PriceUpdate> price_update = step.controller->Poll(now)) {
+          if (price_update->is_last) step.controller.reset();
+          HandlePriceUpdate(*price_update, now);
           deadline = now;
         }
       }
@@ -177,19 +178,19 @@ class TreeRouter final : public Router {
         demand.GetMeanBytes(false) < kMinPricedTermCount * context_.sizes.GetTermBytes()) {
       return batch;
     }
-    const std::shared_ptr<const Bytes>& surcharges = layer.surcharges;
+    const std::shared_ptr<const Bytes>& link_penalties = layer.link_penalties;
     const bool has_unpriced_host =
-        surcharges && demand.HasUnpricedHost(
-                          DecodeSurcharges(*surcharges, *context_.graph, nullptr, request.layer));
+        link_penalties && demand.HasUnpricedHost(DecodeLinkPenalties(
+                              *link_penalties, *context_.graph, nullptr, request.layer));
     // If the previous step's prices have not followed it, that host is hot only for this source.
     const bool has_shifted =
         !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
-    const bool has_prices = surcharges && !has_shifted;
+    const bool has_prices = link_penalties && !has_shifted;
     if (has_prices) {
-      batch->SetSurcharges(surcharges);
+      batch->SetLinkPenalties(link_penalties);
     } else if (IsAdaptive() && !batch->IsSmall()) {
-      batch->SetSurcharges(std::make_shared<const Bytes>(
-          EncodeSurcharges(demand.ComputeSurcharges(), *context_.graph)));
+      batch->SetLinkPenalties(std::make_shared<const Bytes>(
+          EncodeLinkPenalties(demand.ComputeLinkPenalties(), *context_.graph)));
     }
     const double peak_bytes = demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
@@ -206,13 +207,15 @@ class TreeRouter final : public Router {
     const double control_bytes = kControlShare * peak_bytes;
     control_budget_bytes_ += control_bytes;
     const double min_control_bytes = kMinMessageCount * context_.GetLinkIdCount();
-    // Whatever this source concludes, it takes part in the waves for which another one asks.
+    // Whatever this source concludes, it takes part in the price updates for which another one
+    // asks.
     const bool is_paced = !is_optional && control_bytes >= min_control_bytes;
-    const bool allows_waves = control_bytes >= min_control_bytes ||
-                              mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
+    const bool allows_price_updates =
+        control_bytes >= min_control_bytes ||
+        mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
     // A short step gets no feedback, so a new layer waits once for its prices. Pipelined steps do
     // not, since the root would run all their solvers at once.
-    const bool is_held = limits_link_load && !is_paced && allows_waves && !surcharges &&
+    const bool is_held = limits_link_load && !is_paced && allows_price_updates && !link_penalties &&
                          !HasOtherActiveStep(id) && !std::exchange(layer.was_held, true);
 
     Step& step = GetStep(id);
@@ -245,14 +248,14 @@ class TreeRouter final : public Router {
             kMinUnslowedSeconds * std::max(1.0, 2 * mean_bytes / peak_bytes);
         start_seconds = full_pace_seconds * full_pace_seconds / seconds;
       }
-      const bool awaits_wave = is_held || start_seconds >= kMaxHoldSeconds;
+      const bool awaits_price_update = is_held || start_seconds >= kMaxHoldSeconds;
       batch->SetSchedule(
-          now, {.timeout_seconds = static_cast<float>(awaits_wave ? kMaxHoldSeconds : 0),
+          now, {.timeout_seconds = static_cast<float>(awaits_price_update ? kMaxHoldSeconds : 0),
                 .remaining_seconds =
-                    static_cast<float>(std::max(seconds, awaits_wave ? 0 : start_seconds)),
+                    static_cast<float>(std::max(seconds, awaits_price_update ? 0 : start_seconds)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
-    if (step.request.is_optional && IsAdaptive() && allows_waves &&
+    if (step.request.is_optional && IsAdaptive() && allows_price_updates &&
         control_budget_bytes_ >= min_control_bytes)
       HandleRequest(step.request, now);
     return batch;
@@ -268,14 +271,14 @@ class TreeRouter final : public Router {
 
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
     if (!IsAdaptive()) return;  // Static weights are tuned for the default holders.
-    const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges;
+    const std::shared_ptr<const Bytes>& link_penalties = layers_[layer].link_penalties;
     HolderOrder& order = layers_[layer].holder_order;
-    if (order.graph != context_.graph || order.surcharges != surcharges ||
+    if (order.graph != context_.graph || order.link_penalties != link_penalties ||
         !std::ranges::equal(order.candidates, candidates)) {
-      order = {context_.graph, surcharges, {candidates.begin(), candidates.end()}};
+      order = {context_.graph, link_penalties, {candidates.begin(), candidates.end()}};
       order.sorted = order.candidates;
-      if (surcharges)
-        SortHolders(CostCache().GetCosts(context_, layer, surcharges), kMaxPricedHolderRatio,
+      if (link_penalties)
+        SortHolders(CostCache().GetCosts(context_, layer, link_penalties), kMaxPricedHolderRatio,
                     order.sorted);
       SortHolders(unpriced_costs_.GetCosts(context_, layer, nullptr), kMaxUnpricedHolderRatio,
                   order.sorted);
@@ -288,7 +291,7 @@ class TreeRouter final : public Router {
     if (!context_.graph) return weights;
     CostCache cache;
     const std::span<const Cost> costs =
-        cache.GetCosts(context_, latest_layer_, layers_[latest_layer_].surcharges);
+        cache.GetCosts(context_, latest_layer_, layers_[latest_layer_].link_penalties);
     for (LinkId link = 0; link < weights.size(); ++link) {
       if (context_.graph->IsUsable(link))
         weights[link] = static_cast<float>(costs[link]) / kHopCost;
@@ -300,15 +303,15 @@ class TreeRouter final : public Router {
   // The latest result of SortBackupHolders, after its inputs.
   struct HolderOrder {
     std::shared_ptr<const LinkGraph> graph;
-    std::shared_ptr<const Bytes> surcharges;
+    std::shared_ptr<const Bytes> link_penalties;
     std::vector<MachineId> candidates;
     std::vector<MachineId> sorted;
   };
   struct Layer {
     HolderOrder holder_order;
-    std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
-    LayerLevels levels;                       // At the root.
-    float start_seconds = 0;                  // As in Wave, like the next.
+    std::shared_ptr<const Bytes> link_penalties;  // Of its latest final price update.
+    LayerLevels levels;                           // At the root.
+    float start_seconds = 0;                      // As in PriceUpdate, like the next.
     float seconds_per_token = 0;
     RoutingStepId begun_step;           // Of this source's latest batch.
     std::size_t begun_token_count = 0;  // Of that step's first batch.
@@ -325,10 +328,10 @@ class TreeRouter final : public Router {
     std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
     bool is_urgent = false;             // A source waits for the root to get them.
     bool has_old_placement = false;     // Its prices do not suit the layer's later steps.
-    Time wave_time{};
+    Time price_update_time{};
     std::unique_ptr<StepController> controller;  // At the root.
 
-    // True if it has waves, or a batch that waits for them.
+    // True if it has price updates, or a batch that waits for them.
     [[nodiscard]] bool IsActive() const {
       return relay->IsActive() || controller ||
              (batch != nullptr && !request.is_optional && batch->GetUnsentCount() > 0);
@@ -443,37 +446,38 @@ class TreeRouter final : public Router {
       return SendMessage(step, *position_.parent_port, MessageType::kRequest, request);
     const std::vector<SourceSample> samples = std::exchange(request.samples, {});
     if (!step.controller) {
-      next_first_wave_ += kWaveNumbersPerStep;
+      next_first_price_update_ += kPriceUpdateNumbersPerStep;
       step.controller = std::make_unique<StepController>(
-          context_, request, layers_[request.layer].levels, next_first_wave_, now);
+          context_, request, layers_[request.layer].levels, next_first_price_update_, now);
     }
     step.controller->MergeRequest(request);
     step.controller->AddSamples(samples, now);
   }
 
-  void HandleWave(const Wave& wave, Time now) {
+  void HandlePriceUpdate(const PriceUpdate& price_update, Time now) {
     message_time_ = now;
     control_budget_bytes_ = 0;
     context_.sizes.Update(traffic_);
-    Step& step = GetStep(wave.step);
-    Layer& layer = layers_[wave.layer];
-    step.request.step = wave.step;
-    step.request.layer = wave.layer;
-    step.wave_time = now;
-    step.relay->HandleWave(wave);
-    for (const Port port : position_.child_ports) SendMessage(step, port, MessageType::kWave, wave);
-    if (step.batch != nullptr && !step.request.is_optional && wave.schedule) {
-      step.batch->SetSchedule(now, *wave.schedule);
+    Step& step = GetStep(price_update.step);
+    Layer& layer = layers_[price_update.layer];
+    step.request.step = price_update.step;
+    step.request.layer = price_update.layer;
+    step.price_update_time = now;
+    step.relay->HandlePriceUpdate(price_update);
+    for (const Port port : position_.child_ports)
+      SendMessage(step, port, MessageType::kPriceUpdate, price_update);
+    if (step.batch != nullptr && !step.request.is_optional && price_update.schedule) {
+      step.batch->SetSchedule(now, *price_update.schedule);
     }
     if (step.has_old_placement) {
-      if (wave.is_last) layer.levels = {};
-    } else if (!wave.layer_surcharges.empty()) {
-      layer.surcharges = ShareValue(wave.layer_surcharges);
-      layer.start_seconds = wave.start_seconds;
-      layer.seconds_per_token = wave.seconds_per_token;
-      context_.is_latest_step_skewed = wave.is_skewed;
-      if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);
-      latest_layer_ = wave.layer;
+      if (price_update.is_last) layer.levels = {};
+    } else if (!price_update.layer_penalties.empty()) {
+      layer.link_penalties = ShareValue(price_update.layer_penalties);
+      layer.start_seconds = price_update.start_seconds;
+      layer.seconds_per_token = price_update.seconds_per_token;
+      context_.is_latest_step_skewed = price_update.is_skewed;
+      if (step.batch != nullptr) step.batch->SetLinkPenalties(layer.link_penalties);
+      latest_layer_ = price_update.layer;
     }
   }
 
@@ -482,20 +486,20 @@ class TreeRouter final : public Router {
     while (relay.IsReportComplete(position_.child_ports)) {
       thread_local std::vector<std::int32_t> counters;
       SendSamples(step, now);
-      const std::uint32_t wave = relay.TakeReport(now, links, counters);
+      const std::uint32_t price_update = relay.TakeReport(now, links, counters);
       const RoutingStepId& id = step.request.step;
       if (step.batch != nullptr || (begun_step_.job == id.job && begun_step_.index >= id.index))
         ++counters[CounterLayout::kSourceCountIndex];
       if (position_.parent_port) {
         SendMessage(step, *position_.parent_port, MessageType::kReport,
-                    Report{id, wave, PackIntegers(counters)});
+                    Report{id, price_update, PackIntegers(counters)});
       } else if (step.controller) {
         step.controller->HandleReport(counters, now);
       }
     }
   }
 
-  static constexpr std::uint32_t kWaveNumbersPerStep = 1U << 16U;
+  static constexpr std::uint32_t kPriceUpdateNumbersPerStep = 1U << 16U;
 
   RoutingContext context_;
   TreePosition position_;
@@ -508,9 +512,10 @@ class TreeRouter final : public Router {
   int latest_layer_ = 0;
   std::map<RoutingStepId, Step> steps_;
   RoutingStepId begun_step_;  // Of the latest batch, however small.
-  std::uint32_t next_first_wave_ = 0;
-  Time message_time_ = Time::min() / 2;  // Of the latest request or wave.
-  double control_budget_bytes_ = 0;      // kControlShare of the busiest link since the latest wave.
+  std::uint32_t next_first_price_update_ = 0;
+  Time message_time_ = Time::min() / 2;  // Of the latest request or price update.
+  // kControlShare of the busiest link since the latest price update.
+  double control_budget_bytes_ = 0;
   std::vector<RouterMessage> messages_;
 };
 

@@ -290,7 +290,7 @@ TEST_P(RouterTest, PaddingDoesNotMakeASmallBatchSendMessagesOrWait) {
   EXPECT_TRUE(router->TakeMessages().empty());
 }
 
-TEST_P(RouterTest, RootHasAllSamplesBeforeItsFirstWave) {
+TEST_P(RouterTest, RootHasAllSamplesBeforeItsFirstPriceUpdate) {
   const ClusterConfig config = MakeConfig({4, 4, 4}, GetParam());
   const auto router = MakeIsolatedRouter(config, MakeHealthyView(config.topology), 0, true);
   const std::vector<ExpertId> expert_ids(std::size_t{4000} * config.top_k, 5);

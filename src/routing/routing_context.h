@@ -33,15 +33,16 @@ struct RoutingContext {
   const RoutingOptions options;
   std::shared_ptr<const LinkGraph> graph;  // Of the latest view.
   std::shared_ptr<const Placement> placement;
-  // As in the latest last wave of any layer. A layer without prices is assumed to be alike.
+  // As in the latest final price update of any layer. A layer without prices is assumed to be
+  // alike.
   bool is_latest_step_skewed = true;
   RecordSizes sizes;
   RouteBuilder builder;
   SplitMix random;
 };
 
-// Routing messages may take about this share of a link's bytes. A wave or a report has about one
-// byte per LinkId.
+// Routing messages may take about this share of a link's bytes. A price update or a report has
+// about one byte per LinkId.
 inline constexpr double kControlShare = 0.05;
 
 // Without prices, the busiest link has at least this many times the mean load (measured: 1.6-2).

@@ -17,8 +17,8 @@ struct RoutingOptions {
   // links that it saves.
   float candidate_count = 3;
 
-  // Root mean square of the surcharges for the busier phase: the weight of the load ratio against
-  // tree size.
+  // Root mean square of the link penalties for the busier phase: the weight of the load ratio
+  // against tree size.
   float phase_rms = 1.6F;
   // The same for both phases together: the weight of the step time.
   float overlap_rms = 0.7F;
@@ -38,11 +38,11 @@ struct RoutingOptions {
   // A layer's earlier prices count as this many steps of the solver.
   float known_batch_count = 32;
 
-  // Shortest interval between two waves. Each costs two messages on every machine.
-  float min_wave_milliseconds = 6;
+  // Shortest interval between two price updates. Each costs two messages on every machine.
+  float min_price_update_milliseconds = 6;
   // The interval is also at least this share of the time to the nearer end of the step, since only
   // the first and the last corrections are urgent.
-  float wave_spacing = 0.2F;
+  float price_update_spacing = 0.2F;
   // Sources send their tokens within this share of the busiest link's time, so that this link has a
   // queue while the last results return.
   float paced_share = 0.85F;

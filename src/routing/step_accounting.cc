@@ -211,7 +211,7 @@ void StepAccounting::CountRoute(MachineId source, const TokenRoute& route,
 std::vector<MachineId> StepAccounting::AdvanceTime(std::span<PlannedTraffic> parts) {
   PlannedTraffic& traffic = parts.front();
   const std::vector<RouterMessage>& root_messages = machines_[root_].outbox;
-  traffic.wave_count +=
+  traffic.price_update_count +=
       static_cast<int>(std::ranges::count_if(root_messages, [&](const RouterMessage& message) {
         return message.port == root_messages.front().port;
       }));

@@ -17,7 +17,7 @@ struct PlannedTraffic {
   std::uint64_t tree_link_count = 0;  // Dispatch records on all links.
   std::uint64_t tree_depth_sum = 0;   // Sum over tokens of the hops to the farthest host.
   int max_tree_depth = 0;
-  int wave_count = 0;
+  int price_update_count = 0;
   std::uint64_t control_bytes = 0;  // On all links.
   double send_seconds = 0;          // From the start of the step to its last token.
   // CPU time in the routers of all machines, and the root's part of it.

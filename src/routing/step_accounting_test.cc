@@ -92,13 +92,13 @@ TEST(StepAccountingTest, PaddingTokensAddNoByte) {
   EXPECT_EQ(run_step(500), run_step(1));
 }
 
-TEST(StepAccountingTest, SourceWhoseExpertsAreAllLocalTakesPartInTheWaves) {
+TEST(StepAccountingTest, SourceWhoseExpertsAreAllLocalTakesPartInThePriceUpdates) {
   const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   const std::vector<ExpertId> batch(std::size_t{kTokenCount} * kTopK, 0);
   const PlannedTraffic traffic =
       MakeAccounting(config).RunStep(0, std::vector<std::span<const ExpertId>>(64, batch));
   EXPECT_EQ(traffic.token_count, 64U * kTokenCount);
-  EXPECT_GT(traffic.wave_count, 1);
+  EXPECT_GT(traffic.price_update_count, 1);
 }
 
 TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {
@@ -148,7 +148,7 @@ TEST(AdaptivePolicyTest, HasLessLoadedBusiestLinkThanEachBaseline) {
 TEST(AdaptivePolicyTest, SmallStepsAndStepsOfFewBytesSendNoMessage) {
   ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   StepAccounting accounting = MakeAccounting(config);
-  EXPECT_GT(RunSkewedStep(accounting, config, 0, 5).wave_count, 10);
+  EXPECT_GT(RunSkewedStep(accounting, config, 0, 5).price_update_count, 10);
   EXPECT_EQ(RunSkewedStep(accounting, config, 1, 9, 8).control_bytes, 0U);
   config.hidden_size = 16;
   StepAccounting short_row_accounting = MakeAccounting(config);

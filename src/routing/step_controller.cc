@@ -19,18 +19,19 @@ constexpr double kBackgroundSolverShare = 0.25;
 constexpr int kPriorBatchCount = 8;
 // Each link of a small graph gets enough records from fewer tokens than the sample has.
 constexpr double kMaxSolvedTokensPerLink = 64;
-// Tokens that are worth no further wave.
+// Tokens that are worth no further price update.
 constexpr float kNegligibleShare = 0.01F;
-// The waves end when all tokens are released, and this share is reported.
+// The price updates end when all tokens are released, and this share is reported.
 constexpr float kMinLearnedShare = 0.75F;
 // One report moves the levels at most this share of the way, which is stable even if the loads
 // respond three times as much as assumed.
 constexpr float kMaxReportWeight = 0.6F;
 // However long a round trip is, sources take this share of the busiest link's time for feedback.
 constexpr double kMinPacedShare = 0.7;
-// Waves carry no prices while sources keep starting, and fewer than this share of them have.
+// Price updates carry no prices while sources keep starting, and fewer than this share of them
+// have.
 constexpr float kMinStartedShare = 0.9F;
-// A step whose sources send nothing during this many waves is left alone.
+// A step whose sources send nothing during this many price updates is left alone.
 constexpr int kMaxIdleReportCount = 16;
 // The load ratio that the router promises for skewed steps.
 constexpr double kPromisedRatio = 1.2;
@@ -79,7 +80,7 @@ std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSa
 }  // namespace
 
 StepController::StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
-                               std::uint32_t first_wave, Time now)
+                               std::uint32_t first_price_update, Time now)
     : context_(context),
       request_(request),
       levels_(levels),
@@ -89,8 +90,8 @@ StepController::StepController(RoutingContext& context, const Request& request, 
                                ? kPriorBatchCount
                                : static_cast<int>(context.options.known_batch_count)),
       start_time_(now),
-      next_wave_(first_wave),
-      next_report_(first_wave),
+      next_price_update_(first_price_update),
+      next_report_(first_price_update),
       demand_(context),
       switch_(context.config),
       solver_(context),
@@ -124,23 +125,25 @@ void StepController::AddSamples(std::span<const SourceSample> samples, Time now)
 
 void StepController::HandleReport(std::span<const std::int32_t> counters, Time now) {
   FollowGraph();
-  const std::uint32_t wave = next_report_++;
+  const std::uint32_t price_update = next_report_++;
   has_report_ = true;
-  round_trip_time_ = now - waves_[wave].time;
-  has_new_sources_ = sample_time_ > waves_[wave].time;
+  round_trip_time_ = now - price_updates_[price_update].time;
+  has_new_sources_ = sample_time_ > price_updates_[price_update].time;
   source_count_ = std::max(source_count_, counters[CounterLayout::kSourceCountIndex]);
   token_count_ -= static_cast<float>(counters[CounterLayout::kWithdrawnCountIndex]);
   ScheduleSolver(now);
 
   LinkObjective::Progress progress;
   float report_token_count = 0;
-  // Since its last report a machine has followed the wave before `wave`, and later ones.
-  for (std::uint32_t number = wave - 1; number != wave - 1 + kCountedWaveCount; ++number) {
+  // Since its last report a machine has followed the price update before `price_update`, and later
+  // ones.
+  for (std::uint32_t number = price_update - 1;
+       number != price_update - 1 + kCountedPriceUpdateCount; ++number) {
     const auto count = static_cast<float>(counters[CounterLayout::GetRoutedIndex(number)]);
     if (count <= 0) continue;
     progress.reported_counts[number] = count;
     report_token_count += count;
-    if (waves_.contains(number)) waves_[number].reported_count += count;
+    if (price_updates_.contains(number)) price_updates_[number].reported_count += count;
   }
   progress.total_reported_count = reported_count_ += report_token_count;
   idle_report_count_ = report_token_count > 0 ? 0 : idle_report_count_ + 1;
@@ -187,7 +190,7 @@ void StepController::ClassifyDemand() {
   // Prices for other hot hosts are worse than the prior, and their load ratio must not slow the
   // step.
   if (!is_similar && !IsRemainder() &&
-      demand_.HasUnpricedHost(ConvertToSurcharges(levels_.phase))) {
+      demand_.HasUnpricedHost(ConvertToLinkPenalties(levels_.phase))) {
     levels_ = {.round_trip_time = levels_.round_trip_time};
     earlier_batch_count_ = kPriorBatchCount;
   }
@@ -195,7 +198,7 @@ void StepController::ClassifyDemand() {
       levels_.graph != context_.graph || levels_.placement != context_.placement || !is_similar;
   // Until the solver has its bound, the latest comparable step decides.
   bound_ratio_ = has_new_demand_ ? 0 : levels_.bound_ratio;
-  // A short first step gets no feedback, so the last wave releases all of its tokens.
+  // A short first step gets no feedback, so the last price update releases all of its tokens.
   const bool is_short_first_step =
       !request_.is_optional && levels_.phase.empty() &&
       context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) < kMinGuidedSeconds;
@@ -248,8 +251,8 @@ void StepController::ScheduleSolver(Time now) {
     if (is_sending_finished_ && !is_held_) return;
     LayerLevels prior;
     if (levels_.phase.empty()) {
-      for (const float surcharge : demand_.ComputeSurcharges())
-        prior.phase.push_back(std::log1p(surcharge));
+      for (const float penalty : demand_.ComputeLinkPenalties())
+        prior.phase.push_back(std::log1p(penalty));
       prior.overlap = prior.phase;
     }
     objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
@@ -291,15 +294,15 @@ void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
   }
 }
 
-std::optional<Wave> StepController::Poll(Time now) {
+std::optional<PriceUpdate> StepController::Poll(Time now) {
   FollowGraph();
   RunSolver(now);
-  if (now < GetNextWaveTime()) return std::nullopt;
-  return MakeWave(now);
+  if (now < GetNextPriceUpdateTime()) return std::nullopt;
+  return MakePriceUpdate(now);
 }
 
 Time StepController::GetNextDeadline() const {
-  return std::min(IsSolving() ? solver_time_ : kNever, GetNextWaveTime());
+  return std::min(IsSolving() ? solver_time_ : kNever, GetNextPriceUpdateTime());
 }
 
 // The first sources to start are often neighbors. Prices and a pace for them alone would be worse
@@ -310,33 +313,34 @@ bool StepController::IsAwaitingSources() const {
              kMinStartedShare * static_cast<float>(request_.source_count);
 }
 
-double StepController::GetMinWaveSeconds() const {
-  return std::max(context_.options.min_wave_milliseconds / 1e3,
+double StepController::GetMinPriceUpdateSeconds() const {
+  return std::max(context_.options.min_price_update_milliseconds / 1e3,
                   context_.ConvertToLinkSeconds(context_.GetLinkIdCount() / kControlShare));
 }
 
-// The last tokens' results need about as long as a wave's round trip.
+// The last tokens' results need about as long as a price update's round trip.
 double StepController::GetPacedSeconds() const {
   const double seconds = std::clamp(expected_seconds_ - ConvertToSeconds(round_trip_time_),
                                     kMinPacedShare * expected_seconds_,
                                     context_.options.paced_share * expected_seconds_);
-  return std::max({seconds, GetFeedbackSeconds(IsSolving()), GetMinWaveSeconds()});
+  return std::max({seconds, GetFeedbackSeconds(IsSolving()), GetMinPriceUpdateSeconds()});
 }
 
-Time StepController::GetNextWaveTime() const {
-  if (waves_.empty()) return start_time_;
+Time StepController::GetNextPriceUpdateTime() const {
+  if (price_updates_.empty()) return start_time_;
   if (IsHolding()) return kNever;
   if (is_sending_finished_) return IsSolving() ? kNever : start_time_;
-  // Until there are prices, a wave only asks for a report.
+  // Until there are prices, a price update only asks for a report.
   const bool has_prices = objectives_.has_value();
-  if (next_wave_ - next_report_ >= (has_prices ? kMaxWavesInFlight : 1)) return kNever;
+  if (next_price_update_ - next_report_ >= (has_prices ? kMaxPriceUpdatesInFlight : 1))
+    return kNever;
   // Only the reports tell whether the sources have kept up with the last release.
-  if (has_prices && next_wave_ != next_report_ &&
+  if (has_prices && next_price_update_ != next_report_ &&
       GetProgress().remaining_count <= kNegligibleShare * token_count_ &&
       reported_count_ < kMinLearnedShare * token_count_) {
     return kNever;
   }
-  return next_wave_time_;
+  return next_price_update_time_;
 }
 
 double StepController::EstimateSolverSeconds(double token_count) const {
@@ -390,86 +394,93 @@ void StepController::UpdateEstimates() {
 LinkObjective::Progress StepController::GetProgress() const {
   LinkObjective::Progress progress{.total_reported_count = reported_count_,
                                    .remaining_count = token_count_ - reported_count_};
-  // All tokens of the waves before the last answered one have been reported.
-  for (auto wave = waves_.lower_bound(next_report_ - 1); wave != waves_.end(); ++wave) {
-    progress.remaining_count -= progress.pending_counts[wave->first] =
-        std::clamp(wave->second.released_count - wave->second.reported_count, 0.0F,
+  // All tokens of the price updates before the last answered one have been reported.
+  for (auto price_update = price_updates_.lower_bound(next_report_ - 1);
+       price_update != price_updates_.end(); ++price_update) {
+    progress.remaining_count -= progress.pending_counts[price_update->first] =
+        std::clamp(price_update->second.released_count - price_update->second.reported_count, 0.0F,
                    std::max(0.0F, progress.remaining_count));
   }
   return progress;
 }
 
-float StepController::ReleaseTokens(Time now, Wave& wave) {
+float StepController::ReleaseTokens(Time now, PriceUpdate& price_update) {
   UpdateEstimates();
-  // No wave follows until the solver ends, so none is in flight ahead of its prices.
+  // No price update follows until the solver ends, so none is in flight ahead of its prices.
   is_held_ = IsSolving() && !is_sending_finished_ && GetFeedbackSeconds(true) >= kMaxHoldSeconds;
   if (is_held_) {
     const auto seconds = static_cast<float>(expected_seconds_);
-    wave.schedule = {0, kMaxHoldSeconds, seconds, seconds};
+    price_update.schedule = {0, kMaxHoldSeconds, seconds, seconds};
     return 0;
   }
   const double paced_seconds = GetPacedSeconds();
-  // If this wave is late, the sources have continued on the prices of the last one.
-  if (!waves_.empty() && waves_.rbegin()->second.released_count > 0) {
-    waves_.rbegin()->second.released_count +=
-        static_cast<float>(ConvertToSeconds(now - next_wave_time_) / paced_seconds) * token_count_;
+  // If this price update is late, the sources have continued on the prices of the last one.
+  if (!price_updates_.empty() && price_updates_.rbegin()->second.released_count > 0) {
+    price_updates_.rbegin()->second.released_count +=
+        static_cast<float>(ConvertToSeconds(now - next_price_update_time_) / paced_seconds) *
+        token_count_;
   }
   LinkObjective::Progress progress = GetProgress();
   const double remaining_share = progress.remaining_count / token_count_;
   const double remaining_seconds = std::max(0.0, remaining_share * paced_seconds);
-  SendSchedule& schedule = wave.schedule.emplace();
+  SendSchedule& schedule = price_update.schedule.emplace();
   schedule.expected_seconds = static_cast<float>(expected_seconds_);
   if (is_sending_finished_ || remaining_share <= kNegligibleShare) {
     is_sending_finished_ = true;
     schedule.remaining_seconds = static_cast<float>(remaining_seconds);
     return 0;
   }
-  // A slower pace must not add waves, since their bytes load the links.
+  // A slower pace must not add price updates, since their bytes load the links.
   const double slowdown = paced_seconds / std::max(expected_seconds_, kMinGuidedSeconds);
-  const double min_seconds = std::max(GetMinWaveSeconds() * std::max(1.0, slowdown),
-                                      ConvertToSeconds(round_trip_time_) / (kMaxWavesInFlight - 1));
+  const double min_seconds =
+      std::max(GetMinPriceUpdateSeconds() * std::max(1.0, slowdown),
+               ConvertToSeconds(round_trip_time_) / (kMaxPriceUpdatesInFlight - 1));
   // Only the first and the last corrections are urgent.
-  const double spaced_seconds = context_.options.wave_spacing *
+  const double spaced_seconds = context_.options.price_update_spacing *
                                 std::min(remaining_seconds, paced_seconds - remaining_seconds);
   // The solver's final prices are sent at once.
   const double solver_seconds =
       EstimateSolverSeconds(solver_token_limit_ - solver_.GetRoutedCount());
-  double seconds = IsSolving() ? std::clamp(solver_seconds, GetMinWaveSeconds(), min_seconds)
+  double seconds = IsSolving() ? std::clamp(solver_seconds, GetMinPriceUpdateSeconds(), min_seconds)
                                : std::max(min_seconds, spaced_seconds);
   if (remaining_seconds < 1.5 * seconds) seconds = remaining_seconds;
   schedule.released_share = static_cast<float>(seconds / remaining_seconds);
   schedule.timeout_seconds = static_cast<float>(seconds);
   schedule.remaining_seconds = static_cast<float>(remaining_seconds - seconds);
-  next_wave_time_ = now + ConvertToDuration(seconds);
+  next_price_update_time_ = now + ConvertToDuration(seconds);
   // Half of the remaining tokens make up for a backlog, since the gains are low for a single link.
   // With a long lag or while the solver moves the levels, that would overshoot.
   progress.remaining_count = progress.remaining_count / (IsSolving() ? 1 : 2) +
                              static_cast<float>(1.5 * min_seconds / paced_seconds) * token_count_;
-  wave.surcharges = EncodeSurcharges(
-      objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
-                                 objectives_->overlap.ComputeWaveLevels(next_wave_, progress)),
+  price_update.link_penalties = EncodeLinkPenalties(
+      objectives_->CombineLevels(
+          objectives_->phase.ComputePriceUpdateLevels(next_price_update_, progress),
+          objectives_->overlap.ComputePriceUpdateLevels(next_price_update_, progress)),
       *context_.graph);
   return static_cast<float>(seconds / paced_seconds) * token_count_;
 }
 
-Wave StepController::MakeWave(Time now) {
-  Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
-  WaveRecord record{.time = now};
+PriceUpdate StepController::MakePriceUpdate(Time now) {
+  PriceUpdate price_update{
+      .step = request_.step, .layer = request_.layer, .number = next_price_update_};
+  PriceUpdateRecord record{.time = now};
   if (token_count_ > 0 && !IsHolding() && (is_sending_finished_ || objectives_)) {
-    record.released_count = ReleaseTokens(now, wave);
+    record.released_count = ReleaseTokens(now, price_update);
   }
-  if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());
-  wave.is_last = is_sending_finished_ && !IsSolving();
-  if (wave.is_last && objectives_ && !IsRemainder()) StoreLevels(wave);
-  if (waves_.size() == kCountedWaveCount) waves_.erase(waves_.begin());
-  waves_[next_wave_++] = record;
-  return wave;
+  if (record.released_count == 0)
+    next_price_update_time_ = now + ConvertToDuration(GetMinPriceUpdateSeconds());
+  price_update.is_last = is_sending_finished_ && !IsSolving();
+  if (price_update.is_last && objectives_ && !IsRemainder()) StoreLevels(price_update);
+  if (price_updates_.size() == kCountedPriceUpdateCount)
+    price_updates_.erase(price_updates_.begin());
+  price_updates_[next_price_update_++] = record;
+  return price_update;
 }
 
-void StepController::StoreLevels(Wave& wave) {
-  wave.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) * sample_count_ /
-                                              sampled_batch_token_count_);
-  wave.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
+void StepController::StoreLevels(PriceUpdate& price_update) {
+  price_update.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) *
+                                                      sample_count_ / sampled_batch_token_count_);
+  price_update.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
   const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
   const double load_ratio = reported_count_ > kNegligibleShare * token_count_
                                 ? peak_bytes * token_count_ / reported_count_ / switch_bytes_
@@ -480,7 +491,7 @@ void StepController::StoreLevels(Wave& wave) {
   const bool needs_solver =
       (has_new_demand_ && !levels_.phase.empty()) || ComputeRoundTripCount() > kMinRoundTripCount;
   if (!request_.is_optional)
-    wave.start_seconds = static_cast<float>(GetFeedbackSeconds(needs_solver));
+    price_update.start_seconds = static_cast<float>(GetFeedbackSeconds(needs_solver));
   levels_ = {objectives_->phase.GetLevels(),
              objectives_->overlap.GetLevels(),
              request_.step,
@@ -490,8 +501,8 @@ void StepController::StoreLevels(Wave& wave) {
              levels_.load_ratio,
              round_trip_time_,
              bound_ratio_};
-  wave.layer_surcharges =
-      EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap), *context_.graph);
+  price_update.layer_penalties = EncodeLinkPenalties(
+      objectives_->CombineLevels(levels_.phase, levels_.overlap), *context_.graph);
 }
 
 // A link's measured load normally trails the planned one. It is larger if other traffic uses the

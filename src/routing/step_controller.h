@@ -10,32 +10,32 @@
 
 namespace hulmesh {
 
-// The root's part of one step: turns reports into waves.
+// The root's part of one step: turns reports into price updates.
 //
 // While the first tokens are sent, the prices come from the solver. After that they follow the
-// reports. Each wave releases the tokens that follow its prices, so that its report has their
-// loads. For the other policies than Policy::kAdaptive it only estimates the step's duration.
+// reports. Each price update releases the tokens that follow its prices, so that its report has
+// their loads. For the other policies than Policy::kAdaptive it only estimates the step's duration.
 class StepController {
  public:
-  // Starts from `levels`, and stores what it has learned there with its last wave. The references
-  // must outlive the controller.
+  // Starts from `levels`, and stores what it has learned there with its last price update. The
+  // references must outlive the controller.
   StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
-                 std::uint32_t first_wave, Time now);
+                 std::uint32_t first_price_update, Time now);
 
   // Takes the flags of a further request. Sources with unequal batches classify a step differently.
   void MergeRequest(const Request& request);
   // Throws CorruptData.
   void AddSamples(std::span<const SourceSample> samples, Time now);
-  // Takes the sum of the reports for the oldest unanswered wave.
+  // Takes the sum of the reports for the oldest unanswered price update.
   void HandleReport(std::span<const std::int32_t> counters, Time now);
-  // Does a bounded amount of work, and returns the wave that is due, if any. The controller is done
-  // after the last wave.
-  [[nodiscard]] std::optional<Wave> Poll(Time now);
+  // Does a bounded amount of work, and returns the price update that is due, if any. The controller
+  // is done after the last price update.
+  [[nodiscard]] std::optional<PriceUpdate> Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
-  // The tokens that follow one wave.
-  struct WaveRecord {
+  // The tokens that follow one price update.
+  struct PriceUpdateRecord {
     Time time{};
     float released_count = 0;
     float reported_count = 0;
@@ -62,15 +62,15 @@ class StepController {
   // whole step from the tokens that the solver and the sources have routed. Empty while those are
   // too few.
   [[nodiscard]] std::optional<double> EstimateTargetBytes(bool is_overlapped) const;
-  // Returns the number of round trips of a wave that the step's feedback needs.
+  // Returns the number of round trips of a price update that the step's feedback needs.
   [[nodiscard]] double ComputeRoundTripCount() const;
   // Returns the least time over which the tokens are spread for that feedback. From kMaxHoldSeconds
   // on, they are held instead.
   [[nodiscard]] double GetFeedbackSeconds(bool is_solving) const;
   [[nodiscard]] double EstimateSolverSeconds(double token_count) const;
-  [[nodiscard]] double GetMinWaveSeconds() const;
-  // Returns kNever if the wave must wait for a report or for the solver.
-  [[nodiscard]] Time GetNextWaveTime() const;
+  [[nodiscard]] double GetMinPriceUpdateSeconds() const;
+  // Returns kNever if the price update must wait for a report or for the solver.
+  [[nodiscard]] Time GetNextPriceUpdateTime() const;
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
@@ -78,36 +78,38 @@ class StepController {
   void UpdateEstimates();
   [[nodiscard]] LinkObjective::Progress GetProgress() const;
   [[nodiscard]] double GetPacedSeconds() const;
-  // Fills in the schedule and the surcharges of `wave`, and returns the tokens that it releases.
-  float ReleaseTokens(Time now, Wave& wave);
-  [[nodiscard]] Wave MakeWave(Time now);
-  // Stores the step's results in `levels_` and in its last wave.
-  void StoreLevels(Wave& wave);
+  // Fills in the schedule and the link penalties of `price_update`, and returns the tokens that it
+  // releases.
+  float ReleaseTokens(Time now, PriceUpdate& price_update);
+  [[nodiscard]] PriceUpdate MakePriceUpdate(Time now);
+  // Stores the step's results in `levels_` and in its last price update.
+  void StoreLevels(PriceUpdate& price_update);
   void AddUnplannedLoads(std::vector<float>& phase_loads,
                          std::vector<float>& overlapped_loads) const;
 
   RoutingContext& context_;
   Request request_;  // Without samples.
   LayerLevels& levels_;
-  // False also if the waves of a step start again for a few late sources, whose demand is not
-  // typical.
+  // False also if the price updates of a step start again for a few late sources, whose demand is
+  // not typical.
   const bool is_priced_;
   int earlier_batch_count_;
   const Time start_time_;
-  std::uint32_t next_wave_;
-  std::uint32_t next_report_;                  // The oldest unanswered wave.
-  std::map<std::uint32_t, WaveRecord> waves_;  // The latest ones.
+  std::uint32_t next_price_update_;
+  std::uint32_t next_report_;                                 // The oldest unanswered price update.
+  std::map<std::uint32_t, PriceUpdateRecord> price_updates_;  // The latest ones.
   Duration round_trip_time_{};
-  Time next_wave_time_{};
+  Time next_price_update_time_{};
   bool is_sending_finished_ = false;
-  bool is_held_ = false;         // The sources wait for the next wave with a schedule.
+  bool is_held_ = false;         // The sources wait for the next price update with a schedule.
   bool has_new_demand_ = false;  // The layer's prices are for another problem.
   double switch_bytes_ = 0;      // The divisor of each load ratio.
   double mean_load_ratio_ = 0;
   double bound_ratio_ = 0;  // As in LayerLevels, with this step once its loads are known.
   bool has_report_ = false;
-  Time sample_time_{};           // Of the latest sample.
-  bool has_new_sources_ = true;  // Since the last answered wave, so more may be about to start.
+  Time sample_time_{};  // Of the latest sample.
+  // Since the last answered price update, so more may be about to start.
+  bool has_new_sources_ = true;
   int sample_count_ = 0;
   int switch_sample_count_ = 0;  // The value of the above for `switch_bytes_`.
   int source_count_ = 0;         // With those whose batches are too small for a sample.

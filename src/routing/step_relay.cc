@@ -27,28 +27,29 @@ void StepRelay::Reset() {
   unguided_token_count_ = 0;
 }
 
-void StepRelay::HandleWave(const Wave& wave) {
+void StepRelay::HandlePriceUpdate(const PriceUpdate& price_update) {
   if (!is_active_) {
-    additions_.emplace_back(CounterLayout::GetRoutedIndex(wave.number - 1),
+    additions_.emplace_back(CounterLayout::GetRoutedIndex(price_update.number - 1),
                             std::exchange(unguided_token_count_, 0));
-    next_child_reports_.fill(next_report_ = wave.number);
+    next_child_reports_.fill(next_report_ = price_update.number);
     measurement_time_.reset();
   }
   is_active_ = true;
-  latest_wave_ = wave.number;
-  if (!wave.surcharges.empty()) surcharges_ = ShareValue(wave.surcharges);
-  if (wave.is_last) Reset();
+  latest_price_update_ = price_update.number;
+  if (!price_update.link_penalties.empty())
+    link_penalties_ = ShareValue(price_update.link_penalties);
+  if (price_update.is_last) Reset();
 }
 
 void StepRelay::HandleReport(Port port, Report report) {
-  if (!is_active_ || report.wave != next_child_reports_[port]) return;
+  if (!is_active_ || report.price_update != next_child_reports_[port]) return;
   ValidatePackedIntegers(report.counters, layout_.GetSize());
   ++next_child_reports_[port];
   packed_counters_.push_back(std::move(report.counters));
 }
 
 bool StepRelay::IsReportComplete(std::span<const Port> child_ports) const {
-  return is_active_ && next_report_ != latest_wave_ + 1 &&
+  return is_active_ && next_report_ != latest_price_update_ + 1 &&
          std::ranges::none_of(child_ports,
                               [&](Port port) { return next_child_reports_[port] == next_report_; });
 }
@@ -98,7 +99,7 @@ void StepRelay::MeasureLinks(Time now, const std::array<LinkUsage, kPortCount>& 
 
 void StepRelay::AddToken(const TokenRoute& route) {
   if (is_active_) {
-    additions_.emplace_back(CounterLayout::GetRoutedIndex(latest_wave_), 1);
+    additions_.emplace_back(CounterLayout::GetRoutedIndex(latest_price_update_), 1);
   } else {
     ++unguided_token_count_;
   }

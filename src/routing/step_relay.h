@@ -8,30 +8,33 @@
 
 namespace hulmesh {
 
-// One machine's part in the waves of one step: keeps the latest wave for the machine's own batch,
-// and sums the reports of its subtree.
+// One machine's part in the price updates of one step: keeps the latest price update for the
+// machine's own batch, and sums the reports of its subtree.
 class StepRelay {
  public:
   // `context` must outlive the relay.
   explicit StepRelay(const RoutingContext& context);
 
-  // True from a step's first wave to its last.
+  // True from a step's first price update to its last.
   [[nodiscard]] bool IsActive() const { return is_active_; }
-  // Forgets the waves and the subtree's unreported counts, for a new spanning tree.
+  // Forgets the price updates and the subtree's unreported counts, for a new spanning tree.
   void Reset();
 
-  void HandleWave(const Wave& wave);
-  // Ignores a report for earlier waves of the step. Throws CorruptData.
+  void HandlePriceUpdate(const PriceUpdate& price_update);
+  // Ignores a report for earlier price updates of the step. Throws CorruptData.
   void HandleReport(Port port, Report report);
-  // Returns true if the oldest unanswered wave has the reports of all `child_ports`.
+  // Returns true if the oldest unanswered price update has the reports of all `child_ports`.
   [[nodiscard]] bool IsReportComplete(std::span<const Port> child_ports) const;
-  // Counts that wave as answered, and returns its number. Overwrites `counters` with its report.
+  // Counts that price update as answered, and returns its number. Overwrites `counters` with its
+  // report.
   [[nodiscard]] std::uint32_t TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
                                          std::vector<std::int32_t>& counters);
 
-  // Returns the latest surcharges, which are empty if there are none. The pointer changes with
+  // Returns the latest link penalties, which are empty if there are none. The pointer changes with
   // them.
-  [[nodiscard]] const std::shared_ptr<const Bytes>& GetSurcharges() const { return surcharges_; }
+  [[nodiscard]] const std::shared_ptr<const Bytes>& GetLinkPenalties() const {
+    return link_penalties_;
+  }
   // Counts one token of this source, and each edge of its trees.
   void AddToken(const TokenRoute& route);
   void AddEdge(LinkId edge, SlotMask slots);
@@ -50,15 +53,16 @@ class StepRelay {
 
   const RoutingContext& context_;
   bool is_active_ = false;
-  std::uint32_t latest_wave_ = 0;
+  std::uint32_t latest_price_update_ = 0;
   std::uint32_t next_report_ = 0;
   std::array<std::uint32_t, kPortCount> next_child_reports_{};
-  std::shared_ptr<const Bytes> surcharges_;
+  std::shared_ptr<const Bytes> link_penalties_;
   // What the next report sums. Until then nothing touches its large, cold array.
   const CounterLayout layout_;
   std::vector<Bytes> packed_counters_;
   std::vector<std::pair<std::uint32_t, std::int32_t>> additions_;  // Counter indexes and values.
-  std::int32_t unguided_token_count_ = 0;                          // Routed before the first wave.
+  // Routed before the first price update.
+  std::int32_t unguided_token_count_ = 0;
 
   // What the integer counters could not take yet.
   float extra_combine_remainder_ = 0;

@@ -86,7 +86,7 @@ def test_random_scenario_is_within_the_limit(run_plan, seed):
     "seed", [3006, 3008, mark_known_miss(3011, reason="NW11: 1.21, optimizer 1.08")]
 )
 def test_random_scenario_is_within_the_limit_with_late_prices(run_plan, seed):
-    """A price wave is as slow as on saturated CPUs, so a step lasts one or two round trips."""
+    """A price update is as slow as on saturated CPUs, so a step lasts one or two round trips."""
     flags = ("--workload", "random", "--seed", seed, "--steps", 4, "--link-latency", "5ms")
     assert_within_limit(run_plan(*flags, compression="on")["steps"])
 

@@ -13,10 +13,10 @@
 namespace hulmesh {
 namespace {
 
-// The surcharge of an edge is kPeakSurcharge * exp(sharpness * (load / largest load - 1)). Each
-// pass is sharper than the last.
+// The link penalty of an edge is kPeakLinkPenalty * exp(sharpness * (load / largest load - 1)).
+// Each pass is sharper than the last.
 constexpr int kPassCount = 5;
-constexpr float kPeakSurcharge = 30;
+constexpr float kPeakLinkPenalty = 30;
 constexpr float kFirstSharpness = 8;
 constexpr float kLastSharpness = 44;
 // Prices are updated after each batch. Its tokens are divided among the builders.
@@ -79,7 +79,7 @@ class OfflineOptimizer {
   [[nodiscard]] std::vector<Cost> ComputeCosts(float sharpness) const {
     std::vector<float> values = ComputePhaseLoads();
     const float peak = std::max(1.0F, std::ranges::max(values));
-    for (float& value : values) value = kPeakSurcharge * std::exp(sharpness * (value / peak - 1));
+    for (float& value : values) value = kPeakLinkPenalty * std::exp(sharpness * (value / peak - 1));
     return ComputeLinkCosts(config_, graph_, values);
   }
 

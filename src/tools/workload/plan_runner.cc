@@ -13,7 +13,7 @@ nlohmann::ordered_json MakePlannerFields(const PlannedTraffic& traffic) {
       {"unroutable_token_count", traffic.refused_token_count},
       {"mean_tree_depth", DivideOrNan(static_cast<double>(traffic.tree_depth_sum), routed_count)},
       {"max_tree_depth", traffic.max_tree_depth},
-      {"round_count", traffic.wave_count},
+      {"round_count", traffic.price_update_count},
       {"control_bytes", traffic.control_bytes},
       {"send_seconds", traffic.send_seconds},
       {"planner_cpu_seconds", traffic.planner_seconds},

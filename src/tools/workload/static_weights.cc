@@ -38,7 +38,7 @@ void TuneStaticWeights(ClusterConfig& config) {
   StepObjectives objectives(context, {zeros, zeros});
   while (solver.GetRoutedCount() < batch_size * config.GetMachineCount())
     solver.RunBatch(objectives, static_cast<int>(context.options.known_batch_count));
-  config.static_link_prices = EncodeStaticSurcharges(
+  config.static_link_prices = EncodeStaticLinkPenalties(
       objectives.CombineLevels(objectives.phase.GetLevels(), objectives.overlap.GetLevels()));
 }
 
