@@ -58,19 +58,18 @@ NodeComponents::NodeComponents(const ClusterConfig& initial_config, const NodeOp
       shards({config, options.machine, config.GetPlaneCount(), *router, transport, memory,
               shard_adapter, now},
              std::bind_front(&NodeEnvironment::RetainClientBytes, &environment)),
-      exchange(
-          {config, options.machine, state.registry,
-           ShardSet(shards.ListChannels(),
-                    [this, count = options.max_inline_batch_bytes / config.GetResultRowBytes()] {
-                      return environment.IsPolling() ? 0 : count;
-                    }),
-           *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now,
-           options.min_overlapped_bytes.value_or(kMinOverlappedBytes),
-           [this, &disk] {
-             return ResourceCounters{.links = link_busy_times,
-                                     .cpu = environment.ReadRunnableTime(),
-                                     .disk = disk.GetBusyTime()};
-           }}),
+      exchange({config, options.machine, state.registry,
+                ShardSet(shards.ListChannels(),
+                         {{options.max_inline_batch_bytes / config.GetResultRowBytes(),
+                           std::bind_front(&NodeEnvironment::IsPolling, &environment),
+                           options.is_second_plane_shared}}),
+                *store, memory, std::bind_front(&ClientAdapter::SendToClient, &clients), now,
+                options.min_overlapped_bytes.value_or(kMinOverlappedBytes),
+                [this, &disk] {
+                  return ResourceCounters{.links = link_busy_times,
+                                          .cpu = environment.ReadRunnableTime(),
+                                          .disk = disk.GetBusyTime()};
+                }}),
       jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()),
            std::bind_front(&HandleStepSummary, std::ref(*this)), now),

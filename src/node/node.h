@@ -82,6 +82,7 @@ struct NodeOptions {
   // thread: they would take longer to wake up than they save. Measurements:
   // journal/data-threads.md.
   std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;
+  bool is_second_plane_shared = false;              // As in ShardSet::SmallBatchRule.
   std::optional<std::size_t> min_overlapped_bytes;  // Replaces kMinOverlappedBytes.
 };
 

@@ -58,6 +58,12 @@ std::vector<PollingLayout> SelectPollingLayouts(const ClusterConfig& config,
                             config.GetPlaneCount() + 2);
 }
 
+// True if the node has two planes, and only the second has the home CPU of the worker.
+bool IsSecondPlaneShared(const ClusterConfig& config, std::span<const PollingLayout> layouts) {
+  return config.GetPlaneCount() == 2 && config.expert_mode == ExpertMode::kClient &&
+         layouts[2] == layouts.back() && layouts[1] != layouts.back();
+}
+
 // On a host with more nodes, their huge pages would be gigabytes that small batches never use, and
 // a quarter of the start's CPU time. Measurements: journal/scale-4096.md.
 constexpr int kMaxHugePageNodeCount = 1024;
@@ -81,7 +87,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         contention_(contention),
         config_(config),
         deployment_(LoadDeployment(state_directory)),
-        options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
+        layouts_(SelectPollingLayouts(config_, deployment_, machine)),
+        options_{.machine = machine,
+                 .incarnation = DrawRandomBits() | 1U,
+                 .is_second_plane_shared = IsSecondPlaneShared(config_, layouts_)},
         links_(state_directory_, config_, deployment_, machine, node_),
         clients_(state_directory.GetClientSocketPath(machine)),
         admin_(state_directory_, machine, node_,
@@ -89,7 +98,6 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync,
               state_directory.GetEtcdRoot()),
-        layouts_(SelectPollingLayouts(config_, deployment_, machine)),
         poller_(layouts_.front()),
         is_short_of_cpus_(IsShortOfCpus(config_, deployment_)),
         batching_(
@@ -354,6 +362,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   CpuContention& contention_;
   const ClusterConfig& config_;
   const Deployment deployment_;
+  const std::vector<PollingLayout> layouts_;
   const NodeOptions options_;
   DeploymentWatcher watcher_{state_directory_, config_, deployment_, options_.machine};
   LinkSet links_;  // Before the other sockets: its port excludes a second process.
@@ -362,7 +371,6 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   EtcdClient etcd_;
   FileDisk disk_;
   PollSet poll_set_;
-  const std::vector<PollingLayout> layouts_;
   YieldingPoller poller_;
   const bool is_short_of_cpus_;
   BatchingPolicy batching_;
