@@ -20,6 +20,11 @@ The position of that change counts only for a worker without an id. A step whose
 
 Not recording the change in the registry. The client could later change its id to the empty one, and would then be taken for a worker that the job has accepted.
 
+## The simulator
+
+Its checker had the old rule, that a job accepts only a machine's first worker, and seed 1900095 reported a term of such a successor although it had the job's model id. A worker that the log attaches with the job's nonempty id is now accepted.
+In return, `OWNER_CHANGE` is a violation in a job whose model has an id.
+
 ## Test
 
 `test_successor_of_a_worker_that_has_missed_an_update_fails_no_step` in `tests/client/test_python_model_updates.py`.

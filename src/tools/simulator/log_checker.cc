@@ -325,7 +325,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       --unannounced_join_counts_[outcome.call.job];
       return true;
     case FailureCode::kOwnerChange:
-      return run != nullptr && run->has_other_worker;
+      return run != nullptr && run->has_other_worker && run->model_id.empty();
     case FailureCode::kModelMismatch:
       return (run != nullptr && run->has_other_worker) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {

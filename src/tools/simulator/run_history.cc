@@ -206,6 +206,10 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
       run.has_other_worker |=
           run.workers.try_emplace(machine, identity).first->second != identity ||
           entry.client.model_id != run.model_id;
+      for (JobRun& each : runs) {
+        if (!each.model_id.empty() && each.model_id == entry.client.model_id)
+          each.workers[machine] = identity;
+      }
     }
   }
   for (const MachineId machine : entry.owned_ranks.ToSet().ToVector()) {

@@ -25,7 +25,7 @@ struct JobRun {
   MachineSet members;              // Of the cluster, at the start.
   std::string model_id;
   // Per machine: its worker at the start or, if it had none, its first one after that. That
-  // worker may change to `model_id` later.
+  // worker may change to `model_id` later, and one with that id may replace it, unless it is empty.
   std::map<MachineId, WorkerIdentity> workers;
   bool has_other_worker = false;  // A worker with another identity or model id has attached.
   bool has_model_change = false;  // A client of the job has changed its model id.
