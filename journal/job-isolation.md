@@ -61,7 +61,7 @@ The link limits these steps, so the host's load of over 200 did not matter. Medi
 
 The priority's gain at a worker was not measured.
 
-## What stands in the way
+## The first measurement on a quiet host
 
 Real processes on a quiet host with 32 cores, `tail/decode/large_job/2`, and the simulator with nearly the same jobs. The times are those of the dependent job's step.
 
@@ -77,6 +77,42 @@ So the ratio of 1.9 has a baseline that no wire of that rate reaches. Only small
 On unlimited links, 64 nodes and the large job compete for 32 cores. Turns within a node were not built, and I have not measured how much of those 4 ms is a wait for a core and how much for the node's round.
 
 Beside a prefill at a worker, the longest decode step is now 0.04 s in each of four prefills, which take 7.1 to 7.2 s.
+
+## Urgent records
+
+The guess above, that only smaller frames would help, was wrong. A small job's record went first in the link's queue, and still waited in two batches:
+
+- The rate limiter sends once it has the credit of 1.5 to 3 ms, whichever record is next. A real wire has no such wait.
+- A node ignores its links and its client for up to 2.6 ms between two rounds. A wake-up ended that only if the large job had used a burst on the same link, and never for a submission.
+
+A step is now *large* once a machine has queued 256 of its records, and the records of other jobs are then *urgent*. The count does not depend on the row size, as a limit on bytes would.
+
+| Change; the dependent job's step beside the large one, ms | 5 Mbit/s | 50 Mbit/s |
+|---|---|---|
+| None | 18.1 | 7.5 |
+| The limiter lets records that wake their receiver pass once its credit is positive, which affects only control messages so far | 19.2 | 5.5 |
+| And urgent records are among them | 15.3 | 5.0 |
+| And a node with urgent records does not delay its rounds | 14.8 | 3.5 |
+
+Each is one run of a prototype on real processes, on a loaded host and without `SCHED_BATCH`. The prototype stopped the delays while a small step was open, which an idle job can be for ever.
+A node now resumes them 256 records after the last urgent one.
+
+Three alternating runs on 32 quiet cores, with `tools/fault_tails --fault large_job --seconds 4`:
+
+| Links | Alone, ms | Slowdown before | After | Independent job: before; after | The large job's step, s: before; after |
+|---|---|---|---|---|---|
+| 5 Mbit/s | 9.5-9.7 | 1.82-1.93 | 1.55-1.59 | 1.61-1.68; 1.61-1.72 | |
+| 50 Mbit/s | 2.1-2.3 | 2.75-3.31 | 1.51-1.57 | 2.36-2.67; 1.50-1.59 | 0.49-0.50; 0.56 |
+| Unlimited | 1.0-1.3 | 3.87-5.01 | 3.86-5.00 | 1.60-1.86; 1.82-1.97 | 0.11-0.12; 0.11 |
+
+So the target of 1.5 is narrowly missed on limited links. The large job pays 13% at 50 Mbit/s, while the small ones run about twice as many steps. Its cost on 512 processes, where the delays save more, was not measured.
+
+## What stands in the way
+
+On limited links, an idle emulated wire sends 4 ms of records at once, and a busy one has no such credit. The simulator's wire has none in either case, and gives 1.36.
+
+On unlimited links no batch is left to skip. The nodes keep polling, and wait for a core for 54% of the time, against 52% without the large job. A round reads up to 320 KiB from each link before it writes to any.
+Limits of 32 and 96 KiB on the bytes that a link sends in a round gave 4.8 and 6.4 ms against 4.5, within the noise. The rest would need a round that an urgent record interrupts, and a core that is free for it.
 
 ## Fetches
 

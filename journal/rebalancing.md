@@ -165,7 +165,40 @@ guard for the router's first wave. "Client" adds `--expert-mode client --expert-
 
 So it neither lowers the mean nor keeps the p99 here. The CPUs limit these steps, so the shorter link time gains little. A shift takes three steps to follow, and its busiest link then needs 1.09 s against 0.90-0.99 s.
 The wrong guess was that the searched positions suit new hot experts badly: with timely prices, the planner gives 0.74 s on both placements. Stale prices are the likelier cause.
-At 7 ms a hop, the step of a shift needs 0.95 s even without a rebalancer, where a layer's first step needs 0.76 s. So sources and the solver should fall back on the prior for hosts that have become hot; that was not built.
+At 7 ms a hop, the step of a shift needs 0.95 s even without a rebalancer, where a layer's first step needs 0.76 s. So sources and the solver should fall back on the prior for hosts that have become hot; the next section does that.
+
+## Prices after a shift
+
+The planner now runs the rebalancer too: `routing_study shifting --compress --hop-ms 9 --rebalance-slots 288`, in which a change takes one step to load. It showed two causes.
+
+1. The step of a shift used the prices of the old hot hosts, with or without a rebalancer.
+2. Replicated steps have load ratios of 1.8, which the root remembered as misses. So it held and stretched the first skewed steps after each shift, to 1.10 and 1.37 s.
+
+| Time of a shift's step and of the next, s: the larger of sending time and link time | No rebalancer | 288 slots |
+|---|---|---|
+| Before | 1.04, 0.79 | 1.10, 1.37 |
+| Sources raise the stored prices to their own prior | 0.89, 0.79 | 1.10, 1.37 |
+| The root multiplies its prices by the change of the prior | 0.93, 0.76 | 1.05, 1.37 |
+| The root forgets the load ratios that no router could reach | | 1.09, 1.48; a load ratio of 1.21 |
+| All three | 0.82, 0.74 without the third | 0.89, 0.82 |
+| **Sources and root treat the layer as new if its busiest host has no price** | 0.81, 0.77 | 0.80, 0.76 |
+| The root does so after each change of the placement too | | The step after the change takes 0.76 against 0.69 |
+
+Only the busiest host is tested, since a host that is hot but no bottleneck rightly has no price. A source whose previous batch showed such a host too keeps the layer's prices: its demand is its own. `regional` is unchanged.
+
+**A wrong conclusion from the planner.** It found no gain in also starting such a step at the slow pace of a layer's first, so the first version did not. On 512 saturated processes, most tokens then left on the prior:
+three of six shifts had busiest links of 0.97 to 1.17 s, and one had a load ratio of 1.35. With the slow start, and a test of the mean price of the host's links instead of the highest, that step had 0.81 s and 0.95.
+
+Real processes, with the command of the previous section:
+
+| | Mean step, s: without; with 288 slots | Slowest step after the first, s | The first step, s |
+|---|---|---|---|
+| 25 Mbit/s, which the links limit; one pair on a loaded host | 1.70; 1.49 | 1.75; 1.76 | 1.79; 1.80 |
+| 50 Mbit/s on 32 quiet cores, three pairs, before the slow start | 1.24, 1.10, 1.17; 1.21, 1.16, 1.11 | 1.44, 1.29, 1.67; 1.72, 1.64, 1.42 | 1.53-1.78; 1.55-1.73 |
+PAIRS
+
+**What stands in the way.** A shift's step has one host for each hot expert with any number of slots, so the slowest steps can only be equal. On the quiet host at 50 Mbit/s, a step needs 29 to 33 CPU seconds on 32 cores either way.
+A step just after a change of the placement can still be held and stretched for a load ratio that it cannot reach: at 10 Mbit/s with 512 slots, two steps took 4.1 and 4.4 s, between 3.9 s before and 2.6 s after.
 
 ## Searches that see a mixture
 

@@ -1,6 +1,6 @@
 # NW12: batches of at most 8 tokens miss the load promise (partly open)
 
-Open. With [a distance table for each token](../routing-pace.md), 0 of 48 steps on unused seeds miss with compression, and 38 without. The counts below predate that.
+Open. With [a distance table for each token](../routing-pace.md) and [a rotation of ports](../routing-port-rotation.md), 0 of 48 steps on unused seeds miss with compression, and 2 without. The counts below predate that.
 
 ## Found by
 
@@ -41,6 +41,6 @@ In `simulate --tokens 8`, a layer's first step takes 129 ms where it took 64. La
 
 ## Test
 
-`test_batches_of_eight_tokens_follow_prices` in `tests/tools/test_plan.py`. `test_every_step_of_eight_tokens_keeps_the_load_promise` is an expected failure.
+`test_batches_of_eight_tokens_follow_prices` in `tests/tools/test_plan.py`. `test_every_step_of_eight_tokens_keeps_the_load_promise` is an expected failure without compression.
 It is not strict, nor are those of NW11: its case with compression missed on one CPU and passed on another, with the same code. `RelaxBlock` ends its
 sweeps for one vector of columns at a time, so its approximate distances depend on the vector width.
