@@ -184,7 +184,9 @@ The planner now runs the rebalancer too: `routing_study shifting --compress --ho
 | **Sources and root treat the layer as new if its busiest host has no price** | 0.81, 0.77 | 0.80, 0.76 |
 | The root does so after each change of the placement too | | The step after the change takes 0.76 against 0.69 |
 
-Only the busiest host is tested, since a host that is hot but no bottleneck rightly has no price. A source whose previous batch showed such a host too keeps the layer's prices: its demand is its own. `regional` is unchanged.
+Only the busiest host is tested, since a host that is hot but no bottleneck rightly has no price. A source whose previous batch showed such a host too keeps the layer's prices: its demand is its own.
+That was not enough. On 4x4x4 at 1 Gbit/s, correct prices are near the threshold, and the sources' errors put 7% more on the busiest link of `reference` and 13% on that of `regional`.
+A source therefore also requires that the host was not busy in its previous batch. Both then have exactly their earlier loads.
 
 **A wrong conclusion from the planner.** It found no gain in also starting such a step at the slow pace of a layer's first, so the first version did not. On 512 saturated processes, most tokens then left on the prior:
 three of six shifts had busiest links of 0.97 to 1.17 s, and one had a load ratio of 1.35. With the slow start, and a test of the mean price of the host's links instead of the highest, that step had 0.81 s and 0.95.
@@ -195,7 +197,7 @@ Real processes, with the command of the previous section:
 |---|---|---|---|
 | 25 Mbit/s, which the links limit; one pair on a loaded host | 1.70; 1.49 | 1.75; 1.76 | 1.79; 1.80 |
 | 50 Mbit/s on 32 quiet cores, three pairs, before the slow start | 1.24, 1.10, 1.17; 1.21, 1.16, 1.11 | 1.44, 1.29, 1.67; 1.72, 1.64, 1.42 | 1.53-1.78; 1.55-1.73 |
-PAIRS
+| 50 Mbit/s on a loaded host, two pairs | 1.04, 1.03; 1.06, 1.11 | 1.53, 1.13; 1.56, 1.92 | 1.18-1.28; 1.58-1.76 |
 
 **What stands in the way.** A shift's step has one host for each hot expert with any number of slots, so the slowest steps can only be equal. On the quiet host at 50 Mbit/s, a step needs 29 to 33 CPU seconds on 32 cores either way.
 A step just after a change of the placement can still be held and stretched for a load ratio that it cannot reach: at 10 Mbit/s with 512 slots, two steps took 4.1 and 4.4 s, between 3.9 s before and 2.6 s after.

@@ -10,15 +10,15 @@ The step after the faults had a load ratio of 1.33. The five steps after that we
 
 ## Cause
 
-A new epoch restarts a step's waves for the tokens that are unsent or lost. The root solved for 56 of 102,400 tokens, and stored those prices and that pace for the layer.
+A new epoch restarts a step's price updates for the tokens that are unsent or lost. The root solved for 56 of 102,400 tokens, and stored those prices and that pace for the layer.
 The next step started on them and missed. A miss gives a layer six round trips for five steps.
 
 ## Fix
 
-A source marks a batch that has under half of its step's tokens. If such batches are the majority, the step's waves change nothing that is stored.
+A source marks a batch that has under half of its step's tokens. If such batches are the majority, the step's price updates change nothing that is stored.
 In one run, the step after the faults had 1.02, the step of the return took 1.25 s, and the later ones 1.04-1.15 s. `fault/overlap` itself, at hidden size 7168, was not repeated.
 
-A load ratio that rests on under 1% of a step's tokens no longer counts as a miss either. On a ring of 8, waves ended with 4 of 3,584 tokens reported, and an estimate of 3.36.
+A load ratio that rests on under 1% of a step's tokens no longer counts as a miss either. On a ring of 8, price updates ended with 4 of 3,584 tokens reported, and an estimate of 3.36.
 
 ## Failed attempt
 
@@ -26,7 +26,7 @@ The first guess was that a change of the graph should not count as new demand. I
 
 ## Open
 
-One step on that ring once had a load ratio of 2.11. It did not recur in 150 steps, whose largest was 1.42. On a loaded host, the waves of a data thread sometimes ended when only 2 to 7 of the 8 sources
+One step on that ring once had a load ratio of 2.11. It did not recur in 150 steps, whose largest was 1.42. On a loaded host, the price updates of a data thread sometimes ended when only 2 to 7 of the 8 sources
 had started, and stored prices for those. That may be its cause, but no such step was followed by a bad one.
 
 ## Test

@@ -113,9 +113,23 @@ bool DemandEstimate::IsSimilarTo(const Shares& other) const {
   return true;
 }
 
+MachineId DemandEstimate::FindBusiestMachine() const {
+  return static_cast<MachineId>(std::ranges::max_element(counts_) - counts_.begin());
+}
+
+std::vector<MachineId> DemandEstimate::ListBusyMachines() const {
+  const float mean_load = GetMeanLoad();
+  std::vector<MachineId> machines;
+  for (std::size_t machine = 0; machine < counts_.size(); ++machine) {
+    if (counts_[machine] > mean_load && GetPortLoad(machine, 0) > mean_load)
+      machines.push_back(machine);
+  }
+  return machines;
+}
+
 bool DemandEstimate::HasUnpricedHost(std::span<const float> link_penalties) const {
   constexpr float kMinDeviationCount = 3;
-  const auto host = static_cast<MachineId>(std::ranges::max_element(counts_) - counts_.begin());
+  const MachineId host = FindBusiestMachine();
   const float mean_load = GetMeanLoad();
   if (GetPortLoad(host, kMinDeviationCount) <= mean_load) return false;
   float penalty_sum = 0;

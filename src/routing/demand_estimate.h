@@ -31,6 +31,9 @@ class DemandEstimate {
   [[nodiscard]] double GetMeanCombineBytes() const;
   // Returns a link penalty for each edge that keeps transit traffic off the links of busy hosts.
   [[nodiscard]] std::vector<float> ComputeLinkPenalties() const;
+  [[nodiscard]] MachineId FindBusiestMachine() const;
+  // Returns the machines whose own records exceed the mean load on their links.
+  [[nodiscard]] std::vector<MachineId> ListBusyMachines() const;
   // Returns true if the busiest machine is hot beyond sampling error, and `link_penalties` give its
   // edges under half of the relative price that ComputeLinkPenalties does.
   [[nodiscard]] bool HasUnpricedHost(std::span<const float> link_penalties) const;

@@ -179,10 +179,14 @@ class TreeRouter final : public Router {
       return batch;
     }
     const std::shared_ptr<const Bytes>& link_penalties = layer.link_penalties;
+    const std::vector earlier_machines =
+        std::exchange(layer.busy_machines, demand.ListBusyMachines());
     const bool has_unpriced_host =
-        link_penalties && demand.HasUnpricedHost(DecodeLinkPenalties(
-                              *link_penalties, *context_.graph, nullptr, request.layer));
-    // If the previous step's prices have not followed it, that host is hot only for this source.
+        link_penalties &&
+        !std::ranges::binary_search(earlier_machines, demand.FindBusiestMachine()) &&
+        demand.HasUnpricedHost(
+            DecodeLinkPenalties(*link_penalties, *context_.graph, nullptr, request.layer));
+    // A source that finds such a host in each batch has a demand of its own.
     const bool has_shifted =
         !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
     const bool has_prices = link_penalties && !has_shifted;
@@ -316,7 +320,8 @@ class TreeRouter final : public Router {
     RoutingStepId begun_step;           // Of this source's latest batch.
     std::size_t begun_token_count = 0;  // Of that step's first batch.
     bool was_held = false;
-    bool had_unpriced_host = false;  // In this source's latest batch.
+    std::vector<MachineId> busy_machines;  // In this source's latest batch, like the next.
+    bool had_unpriced_host = false;
   };
   struct Step {
     std::shared_ptr<StepRelay> relay;

@@ -136,6 +136,14 @@ def test_prices_do_not_drift_in_steps_near_the_limit_for_pacing(run_plan):
     )
 
 
+def test_step_with_new_hot_hosts_loads_the_links_like_a_first_step(run_plan):
+    flags = "--workload shifting --shift-period 3 --steps 4 --torus 6x6x6 --experts 128"
+    report = run_plan(*flags.split(), "--link-latency", "10ms", "--optimize", 0, compression="on")
+    first_bytes, *_, shifted_bytes = (step["busiest_link_bytes"] for step in report["steps"])
+    # On the prices of the previous hot hosts, it has 27% more.
+    assert shifted_bytes <= 1.12 * first_bytes
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]
