@@ -30,6 +30,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 - [Holds and stretches only where they can keep the load promise](routing-replicas.md)
 - [One pace rule in place of the holds](routing-pace.md)
+- [Rotating over a hot host's links](routing-port-rotation.md)
 - [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
