@@ -22,7 +22,10 @@ struct BenchOptions {
   bool is_durable = true;        // As in ClientOptions.
   double timeout_seconds = 600;  // For each step.
   Duration expert_load_time{};   // Per expert and layer that moves to a client-hosted worker.
-  std::string timeline_path;     // If it is set, a TimelineRecorder writes it.
+  // If it is set, a TimelineRecorder writes it: set it to find where a step's time goes. It is off
+  // by default since its samples take about 2 us of CPU time a token on 8 machines, and exclude
+  // overlapping steps. Measurements: journal/time-fast-links.md.
+  std::string timeline_path;
   Duration timeline_interval = std::chrono::milliseconds(20);
   // Called after each step of a batch, between two timed steps.
   std::function<void(std::uint64_t step)> on_step_completed;
