@@ -40,6 +40,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   // later session stays unread until then.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return shard_.GetOpenTokenCount(); }
+  [[nodiscard]] bool AreCallsCheap() const { return shard_.AreCallsCheap(); }
   [[nodiscard]] StepProgress GetStepProgress() const { return shard_.GetProgress(); }
   [[nodiscard]] bool HasStepInFlight() const { return shard_.HasStepInFlight(); }
 

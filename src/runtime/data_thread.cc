@@ -166,7 +166,8 @@ void DataThread::RunPlane(const std::stop_token& stop_token) {
     poller_.FinishRound(link_bytes, expects_input, now);
     trimmer.FinishRound(link_bytes, now);
     const Time round_time = batching.GetPipelinedRoundTime(link_bytes, now, progress, open_bytes);
-    if (round_time > now && plane.GetNextDeadline() > now)
+    // Only a cheap worker answers in many small batches. Measurements: journal/time-fast-links.md.
+    if (plane.AreCallsCheap() && round_time > now && plane.GetNextDeadline() > now)
       std::this_thread::sleep_for(round_time - ReadClock());
   }
 }

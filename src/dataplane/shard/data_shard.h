@@ -42,6 +42,7 @@ class DataShard final : private StepRecordHandler {
   [[nodiscard]] std::size_t GetOpenTokenCount() const {
     return context_.open_token_count + context_.earlier_open_token_count;
   }
+  [[nodiscard]] bool AreCallsCheap() const { return context_.are_calls_cheap; }
 
  private:
   [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
