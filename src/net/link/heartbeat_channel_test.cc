@@ -44,11 +44,12 @@ class HeartbeatChannelTest : public testing::Test {
 
   const std::uint64_t bits_ = DrawRandomBits();
   std::vector<Port> ports_;
-  LinkHeartbeat latest_heartbeat_;
+  std::vector<Duration> intervals_;  // Of the periodic heartbeats.
   HeartbeatChannel receiver_{{LinkAddresses{MakeAddress(1), MakeAddress(2)}},
                              [this](Port port, const LinkHeartbeat& heartbeat) {
                                ports_.push_back(port);
-                               latest_heartbeat_ = heartbeat;
+                               if (heartbeat.interval_milliseconds != 0)
+                                 intervals_.emplace_back(heartbeat.interval_milliseconds * 1ms);
                              }};
 };
 
@@ -58,7 +59,7 @@ TEST_F(HeartbeatChannelTest, SendsToLocalNeighborOnlyWhileFramesAreOverdue) {
   sender.SetLinkState(0, 5, ReadClock() + 1h);
   sender.SetLinkState(1, 7, ReadClock());
   EXPECT_THAT(ReceivePorts(2), AllOf(Contains(1), Each(1)));
-  EXPECT_EQ(latest_heartbeat_.interval_milliseconds, 0);
+  EXPECT_THAT(intervals_, testing::IsEmpty());
 }
 
 TEST_F(HeartbeatChannelTest, SendsToLocalNeighborAfterFramesHaveStopped) {
@@ -74,8 +75,12 @@ TEST_F(HeartbeatChannelTest, SendsPeriodicallyToRemoteNeighborWhileLinkHasSessio
   HeartbeatChannel sender = MakeSender(/*uses_tcp=*/true);
   sender.SetActiveUntil(kNever);
   sender.SetLinkState(1, 7, ReadClock() + 1h);
-  EXPECT_THAT(ReceivePorts(2), AllOf(Contains(1), Each(1)));
-  EXPECT_EQ(latest_heartbeat_.interval_milliseconds * 1ms, HeartbeatChannel::kActiveInterval);
+  // While the periodic thread waits for a CPU, the real-time one sends heartbeats with interval 0.
+  const Time deadline = ReadClock() + 30s;
+  while (intervals_.size() < 2 && ReadClock() < deadline)
+    ASSERT_THAT(ReceivePorts(ports_.size() + 1), Each(1));
+  EXPECT_GE(intervals_.size(), 2);
+  EXPECT_THAT(intervals_, Each(HeartbeatChannel::kActiveInterval));
 }
 
 TEST_F(HeartbeatChannelTest, IgnoresDatagramsWithoutTheSessionOfALink) {
