@@ -32,3 +32,30 @@ A step after 5 s of silence paid the same, since the pools are trimmed then.
 | **A batch from 4 MiB on is in pooled chunks** | Chosen. It draws on the reserve, and is faulted in only once without one |
 
 The reserve does not raise the peak of a step that would need as much. A cluster with only small steps keeps it unused, so a host gives it at most a sixteenth of its available memory.
+
+## Gain
+
+First steps in ms, in three alternating runs:
+
+| | Without the reserve | With it | Later steps |
+|---|---|---|---|
+| Busy host, fast; its sources' start in one profile | 567, 524, 471; 89-114 | 353, 393, 385 | 310-374 |
+| Busy host, ring; its sources' start | 289, 254, 215; 58-78 | 214, 225, 249; 13-29 | 171-200 |
+| Quiet host, fast, with pooled batches on both sides | 395, 401, 465 | 401, 385, 459 | 300-350 |
+| Quiet host, ring | 221, 271, 253 | 218, 252, 262 | 163-192 |
+
+So it gains only where a first touch is slow. On the quiet host the first step [waits for the disk](time-fast-links.md#what-stands-in-the-way), which hides the faults. I had expected 60 ms there too.
+The nodes' peak memory on the ring rose from about 1.1 to 1.3 GB.
+
+## A client that polled through the first step
+
+On 512 processes, page faults were small, but the client's threads used a third of the first step's CPU time in `sched_yield`. The nodes poll while their job starts, and tell their clients to poll too.
+They withdrew that hint only when a poll ended without input, and a large step goes from polling straight to periodic rounds. Later steps were spared only by the pause of polling after a large step.
+A periodic round now withdraws the hint.
+
+| `reference`, quiet host, three alternating runs | Before | After |
+|---|---|---|
+| First step, ms | 1,267, 1,279, 1,177 | 1,059, 1,071, 1,056 |
+| The client's CPU us a token | 33, 35, 43 | 4, 4, 4 |
+
+No test covers it, since it changes only times. The sources of that step still start after 50 to 60 ms on the busy host, against 5 ms later.
