@@ -203,7 +203,7 @@ void FileDisk::RemoveFile(const std::string& name) {
 
 void FileDisk::SetWritePosition(const std::string& name, std::uint64_t offset) {
   HULMESH_CHECK(offset % kDiskBlockBytes == 0, "offset={} is not aligned", offset);
-  if (staged_.size > 0) writer_.SubmitOperation(TakeStagedBytes(staged_.size), /*may_wait=*/true);
+  if (staged_.size > 0) writer_.SubmitOperation(TakeStagedBytes(staged_.size));
   staged_.name = name;
   staged_.offset = offset;
 }
@@ -217,7 +217,7 @@ void FileDisk::Write(ByteView head, ByteView tail) {
       staged_.size += size;
       bytes = bytes.subspan(size);
       if (staged_.size == FileWriter::kBufferBytes) {
-        writer_.SubmitOperation(TakeStagedBytes(staged_.size), /*may_wait=*/true);
+        writer_.SubmitOperation(TakeStagedBytes(staged_.size));
       }
     }
   }
