@@ -195,7 +195,7 @@ Real processes, with the command of the previous section:
 
 | | Mean step, s: without; with 288 slots | Slowest step after the first, s | The first step, s |
 |---|---|---|---|
-| 25 Mbit/s, which the links limit; one pair on a loaded host | 1.70; 1.49 | 1.75; 1.76 | 1.79; 1.80 |
+| 25 Mbit/s, which the links limit; two pairs on a loaded host | 1.70, 1.71; 1.49, 1.51 | 1.75, 1.78; 1.76, 1.75 | 1.79-1.83; 1.78-1.80 |
 | 50 Mbit/s on 32 quiet cores, three pairs, before the slow start | 1.24, 1.10, 1.17; 1.21, 1.16, 1.11 | 1.44, 1.29, 1.67; 1.72, 1.64, 1.42 | 1.53-1.78; 1.55-1.73 |
 | 50 Mbit/s on a loaded host, two pairs | 1.04, 1.03; 1.06, 1.11 | 1.53, 1.13; 1.56, 1.92 | 1.18-1.28; 1.58-1.76 |
 

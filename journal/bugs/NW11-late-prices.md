@@ -39,6 +39,9 @@ On an idle host with 32 cores, `bench` ran 4 steps of each of the unused seeds 8
 in 188 of those steps. 615ae9a missed in 13, with up to 1.71. 1e49a0c missed in 2, both with 1.203 (seed 8429, step 0; seed 8430, step 2).
 The mean step went from 0.80 s to 0.89 s.
 
+In version 0.5.0, the four rows of the planner have 0, 2, 2 and 5 misses, with up to 1.29. At a load average of 120 to 200, `bench` missed in 12 of 172 steps of the unused seeds 44000-44047, with up to 1.38.
+The optimizer has 1.17 or more in eight of those. Five of those seeds also missed before that version's last changes to the router.
+
 What remains:
 
 - The router stays up to 11% above the optimizer, so it can miss when that has 1.1-1.2.
