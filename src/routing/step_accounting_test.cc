@@ -123,6 +123,17 @@ TEST(AdaptivePolicyTest, BalancesHotPortsFromFirstStepOfEachLayerAndAfterShift) 
   }
 }
 
+TEST(AdaptivePolicyTest, NewHotHostGetsThePriorInsteadOfTheLayersPrices) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  config.link_bytes_per_second = 0;  // A step follows only the prices that it starts with.
+  const auto measure_busiest_link = [&](int earlier_step_count) {
+    StepAccounting accounting = MakeAccounting(config);
+    for (int step = 0; step < earlier_step_count; ++step) RunSkewedStep(accounting, config, 0, 5);
+    return std::ranges::max(RunSkewedStep(accounting, config, 0, 20).combine_bytes);
+  };
+  EXPECT_LT(measure_busiest_link(3), 1.05 * measure_busiest_link(0));
+}
+
 TEST(AdaptivePolicyTest, HasLessLoadedBusiestLinkThanEachBaseline) {
   const auto measure_policy = [](Policy policy) {
     const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}), policy);
