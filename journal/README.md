@@ -57,7 +57,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Decode latency](decode-latency.md)
 - [Where the time of a decode layer goes](time-decode.md)
 - [Where the time of a step on fast links goes](time-fast-links.md)
-- [The first step](first-step.md)
+- [The first step: page faults, and a client that polled](first-step.md)
 - [MXFP8, MXFP4 and NVFP4 rows](block-scaled-rows.md)
 - [Generations for relay handles](handle-generations.md)
 - [The cost of a round on cold caches](cold-rounds.md)
