@@ -228,3 +228,21 @@ The cause is unknown. Heartbeats now say whether the event loop runs, and if it 
 
 **Question.** On eight hosts, decode passes were about 10% slower than with 0.4.0, and one host [could not reproduce that](time-decode.md). Is the release slower than 0.4.0 when each machine has its own kernel and disk,
 and hops have real latency? And do its histories pass when hosts lose power? 64 hosts with one core are the smallest torus with six distinct neighbors and paths of several hops.
+
+Commit 230b61db alternated with 4bc7132 on 4x4x4. The first host had four cores and etcd's three had two. Hops go through a software tunnel on the same cores, with a round trip of about 2 ms. Every token was verified.
+
+| Case | 4bc7132 | 230b61db | With `--data-threads 1` |
+|---|---|---|---|
+| `reference` with 32 experts at 50 Mbit/s, p50 of 8 steps, s | 1.14, 1.52, 0.92 | 0.90, 1.21, 0.85 | |
+| Its slowest step | 1.23, 1.71, 1.07 | 1.01, 2.37, 0.97 | |
+| Its steps with a load ratio above 1.2; the largest | 0, 5, 0; 1.44 | 0, 3, 0; 1.72 | |
+| A pass of 58 layers with one token of hidden size 7168, p50 of 5, s | 2.27, 2.06, 2.81, 2.23, 3.25 | 2.93, 3.27, 3.08, 3.16, 3.15 | |
+| The same, p50 of 3, some minutes later | 3.02, 4.02, 3.71 | 2.50, 3.22, 2.33 | 2.42, 2.05, 2.94 |
+| The nodes' memory in those passes, GB | 1.0-1.2 | 8.6-8.8 | 1.1-1.2 |
+
+**Answer.** Large steps are faster at the median in all three pairs. For decode the hosts' noise exceeds any difference: each version won four of eight pairs. After the first three I took it for a regression,
+and suspected link probes, but the TCP segments of a run differed by at most 16%, and by 13% between two runs of 4bc7132. The second pair of `reference` missed P5 in both versions, without an injected fault; the cause was not traced.
+
+The memory is a real cost. Unlimited links get [four data threads](data-threads.md#why-several-hosts-assume-8-cpus) even on one core, and each reserves its pool at the start.
+
+With two replicas and pipelined layers, two hosts lost power in turn, one with etcd's leader. The histories of the other 62 passed, and only those two were evicted.
