@@ -187,6 +187,8 @@ The planner now runs the rebalancer too: `routing_study shifting --compress --ho
 Only the busiest host is tested, since a host that is hot but no bottleneck rightly has no price. A source whose previous batch showed such a host too keeps the layer's prices: its demand is its own.
 That was not enough. On 4x4x4 at 1 Gbit/s, correct prices are near the threshold, and the sources' errors put 7% more on the busiest link of `reference` and 13% on that of `regional`.
 A source therefore also requires that the host was not busy in its previous batch. Both then have exactly their earlier loads.
+The root had the same fault, which a placement test found: a change of any machine's share let it discard the prices. With replicas on 4x4x4, the planner's busiest link was then up to 10% higher in later steps.
+It now requires that the busiest machine's own share has grown. The load ratios of `reference`, `balanced` and `shifting` on 8x8x8 did not change.
 
 **A wrong conclusion from the planner.** It found no gain in also starting such a step at the slow pace of a layer's first, so the first version did not. On 512 saturated processes, most tokens then left on the prior:
 three of six shifts had busiest links of 0.97 to 1.17 s, and one had a load ratio of 1.35. With the slow start, and a test of the mean price of the host's links instead of the highest, that step had 0.81 s and 0.95.

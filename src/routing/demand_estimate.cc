@@ -4,6 +4,17 @@
 #include <numeric>
 
 namespace hulmesh {
+namespace {
+
+// Returns true if `machine` has a larger share in `shares` than in `other`, beyond sampling error.
+bool ExceedsShare(const DemandEstimate::Shares& shares, const DemandEstimate::Shares& other,
+                  std::size_t machine) {
+  constexpr float kMaxDeviationCount = 5;
+  const float deviation = std::sqrt(shares.variances[machine] + other.variances[machine]);
+  return shares.means[machine] - other.means[machine] > kMaxDeviationCount * deviation;
+}
+
+}  // namespace
 
 DemandEstimate::DemandEstimate(const RoutingContext& context)
     : context_(context), counts_(context.config.GetMachineCount()), variances_(counts_.size()) {}
@@ -103,14 +114,15 @@ DemandEstimate::Shares DemandEstimate::GetShares() const {
 }
 
 bool DemandEstimate::IsSimilarTo(const Shares& other) const {
-  constexpr float kMaxDeviationCount = 5;
   const Shares shares = GetShares();
   for (std::size_t machine = 0; machine < other.means.size(); ++machine) {
-    const float deviation = std::sqrt(shares.variances[machine] + other.variances[machine]);
-    if (std::abs(shares.means[machine] - other.means[machine]) > kMaxDeviationCount * deviation)
-      return false;
+    if (ExceedsShare(shares, other, machine) || ExceedsShare(other, shares, machine)) return false;
   }
   return true;
+}
+
+bool DemandEstimate::HasNewBusiestMachine(const Shares& earlier) const {
+  return !earlier.means.empty() && ExceedsShare(GetShares(), earlier, FindBusiestMachine());
 }
 
 MachineId DemandEstimate::FindBusiestMachine() const {

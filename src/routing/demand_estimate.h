@@ -40,6 +40,8 @@ class DemandEstimate {
   [[nodiscard]] Shares GetShares() const;
   // Returns false if some machine's share differs by more than sampling explains.
   [[nodiscard]] bool IsSimilarTo(const Shares& other) const;
+  // Returns true if the busiest machine's share has grown by more than sampling explains.
+  [[nodiscard]] bool HasNewBusiestMachine(const Shares& earlier) const;
 
  private:
   // Returns the records on the mean link in each phase.

@@ -186,16 +186,15 @@ void StepController::UpdateSwitchBytes() {
 
 void StepController::ClassifyDemand() {
   UpdateSwitchBytes();
-  const bool is_similar = demand_.IsSimilarTo(levels_.demand);
   // Prices for other hot hosts are worse than the prior, and their load ratio must not slow the
   // step.
-  if (!is_similar && !IsRemainder() &&
+  if (!IsRemainder() && demand_.HasNewBusiestMachine(levels_.demand) &&
       demand_.HasUnpricedHost(ConvertToLinkPenalties(levels_.phase))) {
     levels_ = {.round_trip_time = levels_.round_trip_time};
     earlier_batch_count_ = kPriorBatchCount;
   }
-  has_new_demand_ =
-      levels_.graph != context_.graph || levels_.placement != context_.placement || !is_similar;
+  has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
+                    !demand_.IsSimilarTo(levels_.demand);
   // Until the solver has its bound, the latest comparable step decides.
   bound_ratio_ = has_new_demand_ ? 0 : levels_.bound_ratio;
   // A short first step gets no feedback, so the last price update releases all of its tokens.
