@@ -98,3 +98,20 @@ The times are within these hosts' noise. Ten steps of `reference` had ratios of 
 
 **What stands in the way** on these hosts: five machines were reported as short of CPU time, and `steps` found the busiest link busy for only 47-88% of a step. A stalled machine that hosts the only replica of an expert, or is a rank,
 delays every source, and no route avoids that. How much of the rest is backpressure from stalled transit machines was not measured. `steps` named a link in 9 of the 10 steps, also where it was idle for half the time.
+
+## The release
+
+Commit 3ae88be7 on one otherwise idle host with AVX-512, one run of 8 steps. The limits are 0.72 s for the links and 0.66 s for the CPUs.
+
+| `reference` | Over the limit | Started | All sums received | Copies synced | Acknowledged |
+|---|---|---|---|---|---|
+| Median | 1.2 | 7 / 13 / 27 | 842 / 849 / 852 | 876 / 877 / 879 | 883 |
+| The first and slowest | 1.4 | 80 / 101 / 123 | 959 / 964 / 967 | 983 / 984 / 985 | 989 |
+
+| Shares up to the 90% | Computing | Waiting for a CPU | Sending | Waiting for sums | Disk and copies | Waiting for the commit |
+|---|---|---|---|---|---|---|
+| Median | 5% | 5% | 87% | 1% | 1% | 2% |
+| First | 5% | 8% | 77% | 8% | 2% | 0% |
+
+The last 10% again had the same bytes as the others, and their copies took 7-8% longer. The [first step](first-step.md) has gained most: it took 1,203 ms above.
+What remains of it is the job's start, about 80 ms. In a later step the busiest link needs 753 ms of the 883.
