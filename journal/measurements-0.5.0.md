@@ -2,6 +2,81 @@
 
 `scripts/measure short` on 32 idle AMD EPYC vCPUs without AVX-512, alternately with commit 4bc7132, three times each. Every token was verified. Cells are the three runs in order.
 
+## The release (commit 230b61db)
+
+The release differs from this commit by [one rule of the router](rebalancing.md), which changed no planned load ratio on 512 machines. The runs of 0.4.0 lost 304, 7 and 6 CPU seconds to the hypervisor, so its first is too slow;
+those of 230b61db lost 14, 32 and 66. Cases of `bench` have `--optimize 0`. Those of `tail/decode/*/2` have `--seconds 3`, and the two-call one 2. The recorded traffic has seed 47.
+
+| Case | 0.4.0 | 230b61db |
+|---|---|---|
+| `short/fast`, p50 in s | 1.06, 0.934, 0.847 | 0.367, 0.377, 0.397 |
+| Its slowest step | 1.25, 1.13, 1.09 | 0.452, 0.44, 0.442 |
+| Its nodes' memory, GB | 0.827, 0.826, 0.832 | 1.83, 1.86, 1.83 |
+| Its nodes' CPU seconds a step | 9.01, 8.14, 7.54 | 7.16, 6.87, 7.12 |
+| `short/fast_client`, p50 | 1.18, 1.05, 1.04 | 0.463, 0.468, 0.50 |
+| Its slowest step | 1.37, 1.3, 1.16 | 0.596, 0.696, 0.75 |
+| The same with `--torus 3x3x3 --tokens 512`, p50 | 0.377, 0.361, 0.353 | 0.289, 0.263, 0.278 |
+| `short/ring_10gbit`, p50 | 0.635, 0.647, 0.608 | 0.208, 0.191, 0.201 |
+| Its slowest step | 0.767, 0.808, 0.74 | 0.273, 0.245, 0.259 |
+| Its busiest link | 0.109, 0.111, 0.108 | 0.107, 0.108, 0.107 |
+| The same with `--compression off`, p50 | 0.605, 0.576, 0.556 | 0.245, 0.274, 0.278 |
+| `short/decode_8`, pass p50 in ms | 65, 65, 62.7 | 40.5, 38.2, 41.3 |
+| Its slowest pass | 78.2, 75.9, 74.7 | 57.7, 58.8, 60.3 |
+| Its p50 over 300 passes | Not run | 38, 38.4, 38 |
+| Its p99 over 300 passes | Not run | 53.2, 51.7, 46.6 |
+| `short/decode_16`, p50 | 186, 194, 174 | 125, 123, 127 |
+| `short/decode_8` with `--tokens 32` | 767, 748, 705 | 332, 325, 336 |
+| `decode/small`, 20 passes | 177, 168, 164 | 163, 153, 165 |
+| `speed/reference`, 10 steps, p50 in s | 1.00, 0.93, 0.896 | 0.919, 0.906, 0.955 |
+| Its slowest step | 1.27, 1.17, 1.15 | 1.12, 1.03, 1.14 |
+| Its nodes' memory, GB | 3.31, 3.19, 3.15 | 3.16, 3.15, 3.15 |
+| `speed/uncompressed`, 5 steps, p50 | 1.21, 1.17, 1.16 | 1.20, 1.19, 1.19 |
+| Its slowest step | 1.58, 1.45, 1.45 | 1.31, 1.29, 1.27 |
+| `speed/reference` with `--expert-mode client`, 5 steps, p50 | 1.49, 1.38, 1.19 | 1.29, 1.17, 1.13 |
+| Its slowest step | 2.46, 1.44, 1.55 | 1.77, 1.67, 1.72 |
+| `speed/10x10x10`, 3 steps, p50 | 3.62, 2.61, 2.51 | 3.25, 3.32, 3.32 |
+| Its slowest step | 3.71, 2.79, 2.61 | 3.56, 3.52, 3.59 |
+| `speed/hidden_7168` with `--retain-steps 2`, 3 steps, p50 | 6.04, 5.38, 5.08 | 5.25, 5.08, 5.14 |
+| Its slowest step | 6.84, 5.65, 5.15 | 5.48, 5.09, 5.21 |
+| `short/rebalanced`, p50 | 1.20, 1.12, 1.02 | 0.801, 0.767, 0.831 |
+| The same with `--compression off` | Not run | 0.766, 0.821, 0.825 |
+| `speed/balanced`, 5 steps, p50 | 1.32, 0.874, 0.854 | 0.74, 0.743, 0.733 |
+| Recorded traffic, 160 slots, 2 passes of 4 layers, mean | 1.26, 1.07, 1.05 | 0.91, 0.942, 1.01 |
+| `short/pause`, longest step in ms | 741, 736, 736 | 19, 26, 27 |
+| `short/cut_link` | 709, 737, 737 | 24, 22, 20 |
+| `pauses_500` | 503, 502, 503 | 28, 30, 32 |
+| Its slowdown | 2.11, 2.19, 1.96 | 1.05, 1.05, 1.16 |
+| `flapping_link_1000`, longest step | 736, 736, 738 | 29, 22, 28 |
+| `worker_pauses_300`, slowdown | 1.46, 1.48, 1.40 | 1.05, 1.05, 1.07 |
+| `frequent_faults`, slowdown | 1.55, 1.31, 1.32 | 1.00, 1.05, 1.05 |
+| `large_job`, slowdown | 2.84, 3.68, 3.55 | 1.61, 1.59, 1.54 |
+| `pause_root_after_neighbor_2500`, longest step | 4,542, 4,549, 4,548 | 288, 276, 15 |
+| `pause_etcd_leader`, added delay | 1,321, 1,421, 1,022 | 244, 140, 246 |
+| `two_call/pause`, longest step | 740, 739, 728 | 29, 27, 28 |
+| `fault/reference/kill_hot/combine`, a step before the fault in s | 1.64, 1.64, 1.64 | 1.65, 1.66, 1.65 |
+| The fault's step | 2.08, 2.06, 2.06 | 1.61, 1.60, 1.61 |
+| The slowest later one | 1.57, 1.55, 1.58 | 1.46, 1.45, 1.48 |
+| `fault/reference/slow_hot_link/combine`, the fault's step | 1.75, 1.75, 1.71 | 1.75, 1.71, 1.74 |
+| The slowest of the next three | 1.93, 1.91, 1.94 | 1.91, 1.96, 1.88 |
+| `compare_gloo.py`, 2048 x 1, pipelined, ms | 1.50, 1.13, 1.65 | 1.73, 1.82, 1.96 |
+| `compare_gloo.py`, 2048 x 32, pipelined, ms | 5.44, 4.58, 4.79 | 5.52, 5.38, 4.83 |
+| `compare_gloo.py`, 2048 x 512, pipelined, ms | 80.01, 59.30, 47.15 | 59.54, 65.68, 58.84 |
+| `compare_gloo.py`, 7168 x 1, pipelined, ms | 1.85, 1.63, 1.80 | 1.87, 2.16, 1.65 |
+| `compare_gloo.py`, 7168 x 32, pipelined, ms | 12.28, 14.32, 10.90 | 11.70, 12.29, 9.03 |
+| `compare_gloo.py`, 7168 x 512, pipelined, ms | 176, 162, 126 | 151, 144, 121 |
+
+The first version, a9fd56c, ran 5 steps of `reference` after each run of 0.4.0: p50 1.62, 1.57 and 1.57 s, and slowest 1.87, 2.08 and 2.02 s. MPI and the roofline ran three times on another host of the same kind.
+The rates, 4,096 processes and `compare_generate.py` ran only on 230b61db; [4,096 machines](scale-4096.md) has an earlier comparison.
+
+**Slower than 0.4.0:**
+
+- [1,000 processes](bugs/NW321-thousand-processes-are-slower.md), by 27-32% in the two clean pairs. The short suite has no case of that size, so nobody saw it until this run.
+- `reference` without compression, by 2-3% at the median, and with client-hosted experts by 11-16% at its slowest step.
+- One token a rank from Python on 8 cores, in five of six pairs and by up to 61%; also 512 tokens of hidden size 2048, by 11-25% in the clean pairs.
+- The first fast case needs 1.8 GB instead of 0.8, for the [reserved pools](first-step.md).
+
+The paused root's third run had no step above 15 ms. I did not find out whether that pause missed the root.
+
 ## With the pace rule and copies past the cache (commit 1c7d070a)
 
 The first pair lost 193 and 38 CPU seconds to the hypervisor, and the other runs at most 3.

@@ -1,0 +1,14 @@
+# NW321: 1,000 processes on one host are slower than in 0.4.0
+
+## Found by
+
+The [release's measurements](../measurements-0.5.0.md): `bench --torus 10x10x10 --optimize 0 --steps 3` on 32 idle cores without AVX-512.
+
+## Symptom
+
+The median step took 3.25-3.32 s against 2.51-2.61, and 87-91 CPU seconds against 72-76. The busiest link was no busier. On 512 processes both versions are equal.
+
+## Open
+
+The cause is unknown. On a host with AVX-512, two pairs of 4 steps disagreed: 220 CPU seconds against 194, and then 209 against 225.
+The second pair had 13% fewer system calls and context switches in this version. The next step is a profile on a host that shows the difference.
