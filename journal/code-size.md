@@ -17,7 +17,7 @@ git grep -hE 'constexpr.*(Duration|chrono).*=' COMMIT -- src ':!*_test.cc' ':!*/
 ```
 
 At first we counted 251 constants at 4bc7132, and took 166 for a success. That command excluded `src/tools/simulator`, but the simulator was then in `src/simulator`, with 26 constants.
-"After" has only this entry's changes; features that landed beside them add their own lines.
+"After" has only this entry's changes; features that landed beside them add their own lines. The release has 117,389 lines and 158 constants.
 
 ## Constants
 

@@ -70,7 +70,7 @@ The rates, 4,096 processes and `compare_generate.py` ran only on 230b61db; [4,09
 
 **Slower than 0.4.0:**
 
-- [1,000 processes](bugs/NW321-thousand-processes-are-slower.md), by 27-32% in the two clean pairs. The short suite has no case of that size, so nobody saw it until this run.
+- [1,000 processes](bugs/NW321-thousand-processes-are-slower.md), by 27-32% in the two clean pairs. The short suite has no case of that size, so nobody saw it until this run. Two other hosts did not reproduce it.
 - `reference` without compression, by 2-3% at the median, and with client-hosted experts by 11-16% at its slowest step.
 - One token a rank from Python on 8 cores, in five of six pairs and by up to 61%; also 512 tokens of hidden size 2048, by 11-25% in the clean pairs.
 - The first fast case needs 1.8 GB instead of 0.8, for the [reserved pools](first-step.md).

@@ -11,4 +11,7 @@ The median step took 3.25-3.32 s against 2.51-2.61, and 87-91 CPU seconds agains
 ## Open
 
 The cause is unknown. On a host with AVX-512, two pairs of 4 steps disagreed: 220 CPU seconds against 194, and then 209 against 225.
-The second pair had 13% fewer system calls and context switches in this version. The next step is a profile on a host that shows the difference.
+The second pair had 13% fewer system calls and context switches in this version.
+
+Three more alternating pairs of 7 steps, on another host without AVX-512, did not show it either: medians of 3.50, 3.34 and 3.44 s against 3.60, 3.38 and 3.24, and equal CPU time.
+But the hypervisor withheld 50 to 181 CPU seconds in each run, so they do not refute it. Their profiles have no new large function. The next step is a profile on a host that shows the difference.
