@@ -7,8 +7,8 @@
 namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
-inline constexpr std::uint32_t kProtocolVersion = 5;
-inline constexpr std::uint32_t kLinkProtocolVersion = 8;
+inline constexpr std::uint32_t kProtocolVersion = 6;
+inline constexpr std::uint32_t kLinkProtocolVersion = 9;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;

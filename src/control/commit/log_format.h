@@ -8,11 +8,11 @@
 #include "protocol/etcd_messages.h"
 #include "protocol/step_time_histogram.h"
 
-// The keys and values of etcd in format versions 2 to 4. Version 3 only adds trailing fields to the
-// snapshot, and version 4 optional ones to a StepTiming, so earlier data needs no conversion.
+// The keys and values of etcd in format versions 2 to 5. Later versions only add kinds of entries,
+// trailing fields of the snapshot and optional ones of a StepTiming, so no data needs conversion.
 namespace hulmesh {
 
-inline constexpr std::uint32_t kLogFormatVersion = 4;
+inline constexpr std::uint32_t kLogFormatVersion = 5;
 inline constexpr const char* kHeadKey = "head";
 
 // Every write is conditional on this value, which never repeats. The key is absent at position 0.
@@ -113,7 +113,7 @@ enum class KeySpace : std::uint8_t {
 [[nodiscard]] Bytes EncodeHead(const LogHead& head);
 // Returns the format version of a head's value.
 [[nodiscard]] std::uint32_t ReadFormatVersion(ByteView value);
-// Throws Error unless the format version is 2 to 4.
+// Throws Error unless the format version is 2 to 5.
 [[nodiscard]] LogHead DecodeHead(ByteView value);
 
 [[nodiscard]] Bytes EncodeSnapshot(const LogSnapshot& snapshot);
