@@ -35,10 +35,10 @@ int RunReady(const ReadyArguments& arguments) {
     if (!report) throw Error(fmt::format("machine {} does not answer", machine));
     Require<Error>(report->status.is_serving, "machine {} does not serve in its latest epoch={}",
                    machine, report->status.epoch);
-    // Without a link, it learns of its eviction only from etcd, if at all.
-    Require<Error>(report->status.member_count == 1 ||
-                       std::ranges::any_of(report->ports, &PortReport::is_connected),
-                   "machine {} has no link", machine);
+    Require<Error>(
+        !report->may_be_evicted,
+        "machine {} has no link or path to members of its latest epoch={}, and may be evicted",
+        machine, report->status.epoch);
   }
   fmt::print("machines {} serve\n", MachineSet(machines).ToString());
   return 0;

@@ -334,6 +334,8 @@ NodeStatus Node::GetStatus() const {
           .latest_call_times = parts_->jobs.GetCalls().GetLatestTimes()};
 }
 
+bool Node::MayBeEvicted() const { return parts_->state.MayBeEvicted(); }
+
 LinkMonitor& Node::GetLinkMonitor() { return parts_->monitor; }
 const LinkMonitor& Node::GetLinkMonitor() const { return parts_->monitor; }
 

@@ -183,6 +183,8 @@ class Node final : public LinkEndpoint {
   // With the changes of `hulmesh configure`. The driver gives the links its nominal rate.
   [[nodiscard]] const ClusterConfig& GetConfig() const;
   [[nodiscard]] NodeStatus GetStatus() const;
+  // As in ClusterState. It searches all machines.
+  [[nodiscard]] bool MayBeEvicted() const;
   // The driver records heartbeats that bypass the links, and its own scheduling delays, in it.
   [[nodiscard]] LinkMonitor& GetLinkMonitor();
   [[nodiscard]] const LinkMonitor& GetLinkMonitor() const;

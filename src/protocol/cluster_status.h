@@ -182,13 +182,15 @@ struct ClusterStatus {
   NonDurableSteps non_durable_steps;
   MachineSet absent_machines;  // The deferred machines that have never been members.
   SettingOverrides setting_overrides;
+  std::uint64_t load_step_count = 0;  // The `decided_step_count` when the loads were collected.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
                  token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
                  layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
                  etcd_answer_age_seconds, model_hosts, skipped_step_count, sole_holders,
-                 placement_wait, non_durable_steps, absent_machines, setting_overrides)
+                 placement_wait, non_durable_steps, absent_machines, setting_overrides,
+                 load_step_count)
 };
 
 }  // namespace hulmesh

@@ -59,6 +59,7 @@ struct LinkState {
   std::uint8_t held_down_ports = 0;      // Bit p: its cable keeps failing; see LinkDamper.
   std::uint8_t probation_ports = 0;      // Bit p: its connections keep ending; see LinkDamper.
   std::uint8_t unresponsive_ports = 0;   // Bit p: its LinkProbe is overdue. It only steers traffic.
+  std::uint8_t slow_backlog_ports = 0;   // Bit p: it has a backlog that drains, but slowly.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
@@ -70,8 +71,8 @@ struct LinkState {
   // LinkStateDatabase relies on the order of the first four.
   HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
                  has_busy_worker, has_unresponsive_worker, silent_ports, suspected_ports,
-                 held_down_ports, probation_ports, unresponsive_ports, capacities,
-                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
+                 held_down_ports, probation_ports, unresponsive_ports, slow_backlog_ports,
+                 capacities, forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

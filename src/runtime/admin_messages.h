@@ -48,6 +48,7 @@ struct NodeReport {
   std::uint64_t protocol_version = kProtocolVersion;
   std::uint64_t incarnation = 0;  // Changes with a restart, which resets the counters.
   NodeStatus status;
+  bool may_be_evicted = false;  // As in ClusterState.
   std::array<PortReport, kPortCount> ports;
 };
 

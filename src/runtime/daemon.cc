@@ -351,6 +351,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     if (request.command == AdminCommand::kMeasureLinks) links_.StartMeasurement(request.duration);
     NodeReport report{.incarnation = options_.incarnation,
                       .status = node_.GetStatus(),
+                      .may_be_evicted = node_.MayBeEvicted(),
                       .ports = links_.MakeReports()};
     for (DataThread& thread : data_threads_)
       thread.RunTask([&](const PlaneLinks& links) { links.AddToReports(report.ports); });

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from .change_episodes import CHANGE_EPISODES
 from .client_episodes import CLIENT_EPISODES
@@ -190,6 +191,18 @@ def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
     recorder.cluster.inject_link_faults("restore_link", [link])
 
 
+def wait_for_loads(recorder: Recorder, step: int) -> dict[str, Any]:
+    """Returns the first status whose link loads are those of `step` or of a later one."""
+    document: dict[str, Any] = {}
+
+    def has_loads(status: dict[str, Any]) -> bool:
+        document.update(status)
+        return bool(status["load_step_count"] > step)
+
+    recorder.wait_for_status(f"the loads of step {step}", has_loads)
+    return document
+
+
 def run_drain(recorder: Recorder, episode: Episode) -> None:
     """Slows a link to 10% and samples its load two steps later, and repeatedly after that."""
     faulted_machines = set(recorder.faulted_machines)
@@ -206,7 +219,7 @@ def run_drain(recorder: Recorder, episode: Episode) -> None:
     recorder.cluster.inject_link_faults("slow_link", [link], "--fraction", "0.1")
     for _ in range(DRAIN_SAMPLE_COUNT):
         recorder.wait_for_steps(2)
-        document = recorder.cluster.get_status()
+        document = wait_for_loads(recorder, recorder.get_latest_step())
         recorder.writer.append_event(DrainSample(*link, time.monotonic(), document))
     recorder.cluster.inject_link_faults("restore_link", [link])
     recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])

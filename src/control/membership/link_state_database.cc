@@ -20,7 +20,7 @@ LinkState MakeUnknownState(MachineId machine) {
 LinkState SelectLinkFields(LinkState state) {
   state.host.generation = 0;
   state.has_available_worker = state.has_busy_worker = state.has_unresponsive_worker = false;
-  state.unresponsive_ports = 0;
+  state.unresponsive_ports = state.slow_backlog_ports = 0;
   state.compute_load = {};
   state.loss_epochs.clear();
   return state;

@@ -46,6 +46,9 @@ class LinkStateDatabase {
   [[nodiscard]] std::uint64_t GetViewChangeCount() const { return view_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
+  [[nodiscard]] MachineSet FindResignedMachines(const MachineSet& machines) const {
+    return SelectMachines(machines, &LinkState::has_resigned);
+  }
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindUnresponsiveWorkers(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
@@ -65,6 +68,10 @@ class LinkStateDatabase {
   [[nodiscard]] bool IsSuspected(LinkId link) const {
     return ((GetDetails(GetSender(link)).suspected_ports >> GetPort(link)) & 1U) != 0;
   }
+  [[nodiscard]] bool HasSlowBacklog(LinkId link) const {
+    return ((GetDetails(GetSender(link)).slow_backlog_ports >> GetPort(link)) & 1U) != 0;
+  }
+  [[nodiscard]] float GetCapacity(LinkId link) const;
   // Returns whether either end holds `link` down. The topology must have that link.
   [[nodiscard]] bool IsHeldDown(LinkId link) const {
     return HasFlagAtEitherEnd(link, &LinkState::held_down_ports);
@@ -117,7 +124,6 @@ class LinkStateDatabase {
   [[nodiscard]] MachineSet SelectMachines(const MachineSet& machines, bool LinkState::*flag) const;
   [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
   [[nodiscard]] bool IsFenced(MachineId machine) const;
-  [[nodiscard]] float GetCapacity(LinkId link) const;
   void UpdateLiveLinks(MachineId machine);
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
 

@@ -27,6 +27,14 @@ struct ClusterState {
 
   // True for a member whose registry has reached its epoch.
   [[nodiscard]] bool IsServing() const { return is_member && registry.epoch == record.epoch; }
+  // True if members are out of reach, and may have continued without this machine: it reaches no
+  // majority of them, or its side has failed to record their loss in etcd.
+  [[nodiscard]] bool MayBeEvicted() const {
+    if (link_states.HasAllLinks()) return false;
+    const MachineSet members = link_states.FindComponent() & view.members;
+    return members != view.members && (2 * members.GetCount() <= view.members.GetCount() ||
+                                       !link_states.FindResignedMachines(members).IsEmpty());
+  }
   [[nodiscard]] bool IsRoot() const { return is_member && record.root == machine; }
   // Returns the deferred machines that have never been members.
   [[nodiscard]] MachineSet GetAbsentMachines() const {

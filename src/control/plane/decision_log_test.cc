@@ -313,7 +313,7 @@ TEST_F(DecisionLogTest, FirstWriteRaisesFormatVersion2) {
   StopCluster();
   store.values[kHeadKey] = Encode(2U, ReadHead());
   StartCluster();
-  EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), 4);
+  EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), 5);
   EXPECT_TRUE(FindOutcome(2, StepId{2}));
 }
 

@@ -132,6 +132,20 @@ TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
   EXPECT_TRUE(GetRecord().IsLive(kLink));
 }
 
+TEST_F(FlappingTest, BacklogOfAnUnmeasuredLinkShowsACongestedUplink) {
+  UpdateConfig([](ClusterConfig& each) { each.host_indexes = {0, 1, 1, 0, 0}; });
+  RunFor(1s);
+  machines[1]->monitor.RecordSlowBacklog(/*port=*/1, now);
+  RunFor(1s);
+  LinkMonitor& monitor = machines[GetSender(kLink)]->monitor;
+  EXPECT_TRUE(monitor.IsCongested(GetPort(kLink)));
+  monitor.RecordStall(GetPort(kLink));
+  RunFor(3s);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+  RunFor(3s);
+  EXPECT_FALSE(monitor.IsCongested(GetPort(kLink)));
+}
+
 TEST_F(FlappingTest, ChangesOfALinksRateCauseNoEpoch) {
   machines[GetSender(kLink)]->monitor = LinkMonitor(1e9);
   for (const LinkId link : {kLink, MakeLinkId(2, 1)}) ConnectLink(link);

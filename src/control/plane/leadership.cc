@@ -14,6 +14,10 @@ using namespace std::chrono_literals;
 constexpr Duration kEvaluationDelay = 10ms;
 // What a side without a quorum waits, in epoch delays, if it has no members; less if it has more.
 constexpr int kMinorityDelayFactor = 4;
+// A root whose epoch omits machines writes at least this often. They cannot reach it, and take over
+// once the log has not grown for the timeout.
+constexpr Duration kIdleWriteInterval = 5s;
+constexpr Duration kIdleLogTimeout = 3 * kIdleWriteInterval;
 // Once another machine has resigned, etcd is probably slow for all. At a long round trip, a
 // candidate needs longer than EtcdCall::kTimeout to connect to its members and read.
 constexpr int kEtcdTimeoutFactor = 3;
@@ -22,9 +26,9 @@ constexpr Duration kMinResignationTime = 5s;
 constexpr Duration kMaxResignationTime = 40s;
 
 bool HasOtherResignedMachine(const ClusterState& state) {
-  return std::ranges::any_of(state.link_states.FindComponent().ToVector(), [&](MachineId machine) {
-    return machine != state.machine && state.link_states.GetState(machine).has_resigned;
-  });
+  MachineSet others = state.link_states.FindComponent();
+  others.Erase(state.machine);
+  return !state.link_states.FindResignedMachines(others).IsEmpty();
 }
 
 }  // namespace
@@ -58,6 +62,8 @@ void Leadership::HandleEpochBegin() {
   drained_ = state_.record.drained;
   read_component_ = {};
   must_check_etcd_ = false;
+  has_been_member_ |= state_.is_member;
+  lacks_machines_ = !state_.GetExpectedMachines().IsSubsetOf(state_.view.members);
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
   // Another root may have recorded an epoch with the number of this machine's proposal.
   const EpochRecord& record = state_.record;
@@ -97,12 +103,31 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
     return std::max(candidacy_time_,
                     (is_wait_renewed ? last_commit_time_ : last_change_time_) + kMaxEpochDelay);
   }
-  // A larger live side records its epoch sooner, and that evicts this machine.
-  if (!state_.is_member || component != read_component_) return kNever;
+  if (component != read_component_) return kNever;
+  // A larger live side records its epoch sooner, and this one then starts its wait again.
   const int member_count = state_.view.members.GetCount();
-  const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
-  return first_read_time_ + kMaxEpochDelay +
-         kMinorityDelayFactor * kMaxEpochDelay * deficit / member_count;
+  const auto compute_delay = [&](int machine_count) {
+    const int deficit = std::max(0, member_count - 2 * machine_count);
+    return kMaxEpochDelay +
+           kMinorityDelayFactor * kMaxEpochDelay * deficit / std::max(1, member_count);
+  };
+  if (state_.is_member)
+    return first_read_time_ + compute_delay((component & state_.view.members).GetCount());
+  if (member_count == 0) return kNever;
+  // Each such takeover raises the number of members, so two sides cannot alternate. A side of new
+  // processes may not have linked to the members yet.
+  const int machine_count = (SelectMembers(component) & state_.GetExpectedMachines()).GetCount();
+  if (machine_count > member_count)
+    return first_read_time_ + compute_delay(has_been_member_ ? machine_count : 0);
+  // The hosts of a starting cluster wait for each other.
+  if (!has_been_member_) return kNever;
+  return std::max(first_read_time_, head_change_time_) + kIdleLogTimeout +
+         compute_delay(machine_count);
+}
+
+Time Leadership::GetIdleWriteTime() const {
+  return std::min(writer_.value().GetFlushTime(),
+                  lacks_machines_ ? last_write_time_ + kIdleWriteInterval : kNever);
 }
 
 void Leadership::EvaluateLinkStates() {
@@ -203,6 +228,8 @@ void Leadership::HandleRead(const LogReader& reader) {
   if (head.cursor != replica.GetCursor() || head.epoch < state_.record.epoch) return;
   const MachineSet component = state_.link_states.FindComponent();
   if (std::exchange(read_component_, component) != component) first_read_time_ = now_;
+  if (std::exchange(head_position_, head.cursor.position) != head.cursor.position)
+    head_change_time_ = now_;
   std::optional<FormatUpgraded> upgrade = reader.GetUpgrade();
   if (!upgrade && (!IsCandidate(component) || now_ < GetTakeoverTime(component))) return;
   LogWriter& writer =
@@ -220,6 +247,7 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
   for (const EventDescription& event : std::exchange(proposed_events_, {}))
     environment_.Log(event.level, event.message);
   probe_time_ = kNever;
+  last_write_time_ = now_;
   const auto batch = Decode<LogBatch>(encoded_batch);
   if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
     environment_.AdoptEpoch(*record);
@@ -275,8 +303,7 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   if (!CanPropose()) return;
   std::vector<LogEntry> entries = environment_.CollectEntries();
   // Every transaction needs an entry.
-  if (entries.empty() && now_ >= writer_->GetFlushTime())
-    entries.emplace_back(ServingTimeAdvanced{});
+  if (entries.empty() && now_ >= GetIdleWriteTime()) entries.emplace_back(ServingTimeAdvanced{});
   if (entries.empty()) return;
   ChargeOutcomes(entries, facts.is_etcd_short_of_space ? limits_.reduced_outcome_bytes_per_second
                                                        : limits_.outcome_bytes_per_second);
@@ -383,7 +410,7 @@ Time Leadership::GetNextDeadline() const {
   const Time deadline = std::min(probe_time_, evaluation_time_);
   if (!IsLeading()) return deadline;
   return std::min({deadline, scheduler_->GetNextDeadline(now_),
-                   CanPropose() ? writer_->GetFlushTime() : next_batch_time_});
+                   CanPropose() ? GetIdleWriteTime() : next_batch_time_});
 }
 
 }  // namespace hulmesh

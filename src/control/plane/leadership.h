@@ -63,6 +63,9 @@ class Leadership {
   [[nodiscard]] bool HasQuorum(const MachineSet& component) const;
   // Returns the earliest time at which the candidate of `component` may record an epoch.
   [[nodiscard]] Time GetTakeoverTime(const MachineSet& component) const;
+  // Returns when a root must write although it has no entry, to show the absent machines that it
+  // is alive.
+  [[nodiscard]] Time GetIdleWriteTime() const;
   void EvaluateLinkStates();
   void StartRead();
   void HandleRead(const LogReader& reader);
@@ -100,16 +103,21 @@ class Leadership {
   Duration late_batch_delay_{};
   MachineSet drained_;  // For the next epoch.
   bool must_check_etcd_ = false;
+  bool has_been_member_ = false;
+  bool lacks_machines_ = false;      // The epoch omits an expected machine.
   bool has_step_in_flight_ = false;  // As of the latest Poll.
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
+  Time last_write_time_{};
   Time last_commit_time_{};     // Of a step, by this machine.
   Time last_search_time_;       // For this machine's component.
   int max_component_size_ = 0;  // Before its first epoch.
   // Since `first_read_time_`, etcd has answered each read, in one epoch and with this component.
   MachineSet read_component_;
   Time first_read_time_{};
+  LogPosition head_position_ = 0;  // As of the latest read, and when a read first had it.
+  Time head_change_time_{};
   Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
   Time next_batch_time_ = Time::min();  // The earliest for entries other than epochs.
   Time probe_time_ = kNever;            // When a resigned machine checks whether etcd answers.

@@ -1,5 +1,7 @@
 #include "control/plane/link_state_flooder.h"
 
+#include "control/plane/uplink_congestion.h"
+
 namespace hulmesh {
 namespace {
 
@@ -11,22 +13,6 @@ constexpr Duration kLinkWaitPerMachine = std::chrono::microseconds(500);
 // It floods up to twice this often in that time. With equal intervals, the messages of all machines
 // would be in flight at once.
 constexpr int kMinStartFloodCount = 31;
-
-// Returns whether over a third of the other links that leave this machine's host are slow.
-bool IsUplinkCongested(const ClusterState& state, LinkId stalled_link) {
-  const std::vector<std::uint16_t>& hosts = state.config.host_indexes;
-  const Topology& topology = state.config.topology;
-  int balance = 0;
-  for (LinkId link = 0; !hosts.empty() && link < state.view.link_capacities.size(); ++link) {
-    const float capacity = state.view.link_capacities[link];
-    if (capacity == 0 || link == stalled_link || hosts[GetSender(link)] != hosts[state.machine] ||
-        hosts[topology.GetEndpoint(link).machine] == hosts[state.machine]) {
-      continue;
-    }
-    balance += capacity < kMaxSlowCapacity ? 2 : -1;
-  }
-  return balance > 0;
-}
 
 }  // namespace
 
@@ -103,18 +89,14 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
     local.capacities[port] = monitor_.GetCapacity(port);
     if (monitor_.TakeStall(port)) damper_.RecordStall(port, now_);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
+    if (monitor_.HasSlowBacklog(port, now_)) local.slow_backlog_ports |= 1U << port;
   }
   local.unresponsive_ports |= local.suspected_ports;  // Whatever the budget of reports.
   damper_.UpdateState(local, now_);
-  // Any connection behind a congested uplink stalls now and then, and no other link is better. The
-  // evidence may follow the stall, so it counts until an epoch has omitted the link.
+  // The evidence of congestion may follow a stall, so it counts until an epoch has omitted the
+  // link.
   for (Port port = 0; port < kPortCount; ++port) {
-    const LinkId link = MakeLinkId(state_.machine, port);
-    if (((local.held_down_ports >> port) & 1U) == 0 || !state_.is_member ||
-        !state_.record.IsLive(link) || !state_.IsBetweenHosts(port) ||
-        !IsUplinkCongested(state_, link)) {
-      continue;
-    }
+    if (((local.held_down_ports >> port) & 1U) == 0 || !monitor_.IsCongested(port)) continue;
     damper_.ClearHoldDown(port);
     local.held_down_ports ^= 1U << port;
   }
@@ -152,7 +134,10 @@ void LinkStateFlooder::ScheduleFlood() {
 void LinkStateFlooder::Flood() {
   flood_time_ = kNever;
   last_flood_time_ = now_;
+  const std::bitset<kPortCount> congested_ports =
+      FindCongestedPorts(state_.config, state_.link_states, state_.record, state_.machine);
   for (Port port = 0; port < kPortCount; ++port) {
+    monitor_.SetCongested(port, congested_ports[port]);
     if (monitor_.GetSession(port) == 0 || ports_without_digest_[port]) continue;
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(

@@ -76,6 +76,41 @@ TEST_F(MembershipTest, MinorityContinuesIfAllOthersAreDead) {
   EXPECT_EQ(machines[1]->state.registry.decided_step_count, 1);
 }
 
+TEST_F(MembershipTest, EvictedMinorityContinuesOnceTheMembersAreDead) {
+  CutLink(MakeLinkId(1, 0));
+  RunFor(60s);
+  ASSERT_FALSE(machines[0]->state.is_member);
+  for (const MachineId id : {2, 3, 4, 5, 6}) StopMachine(id);
+  due_step_count = 1;
+  RunFor(30s);
+  EXPECT_THAT(GetMembers(1), ElementsAre(0, 1));
+  EXPECT_EQ(machines[1]->state.registry.decided_step_count, 1);
+}
+
+TEST_F(MembershipTest, EvictedSideReplacesASmallerOneOnce) {
+  CutLink(MakeLinkId(1, 0));
+  RunFor(10s);
+  for (const MachineId id : {2, 3, 4, 5}) StopMachine(id);
+  RunFor(12s);
+  const Epoch epoch = ReadHead().epoch;
+  RunFor(10s);
+  EXPECT_THAT(GetMembers(1), ElementsAre(0, 1));
+  RunFor(120s);
+  EXPECT_LE(ReadHead().epoch, epoch + 1);
+  EXPECT_FALSE(machines[6]->state.is_member);
+}
+
+TEST_F(MembershipTest, SideThatCannotRecordItsLossesGivesNoStatus) {
+  is_store_reachable = false;
+  CutLink(MakeLinkId(1, 0));
+  RunFor(10s);
+  EXPECT_TRUE(machines[6]->state.MayBeEvicted());
+  EXPECT_FALSE(QueryStatus(6));
+  is_store_reachable = true;
+  RunFor(60s);
+  EXPECT_TRUE(QueryStatus(6));
+}
+
 TEST_F(MembershipTest, SecondCandidateOutlastsAnEtcdThatIsTooSlowForTheFirst) {
   is_store_reachable = false;
   due_step_count = 1;

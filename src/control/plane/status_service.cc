@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "control/membership/root_election.h"
 #include "control/plane/status_builder.h"
 
 namespace hulmesh {
@@ -27,6 +26,7 @@ Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, dou
 void SwapLoads(ClusterStatus& first, ClusterStatus& second) {
   std::swap(first.links, second.links);
   std::swap(first.expert_counts, second.expert_counts);
+  std::swap(first.load_step_count, second.load_step_count);
 }
 
 }  // namespace
@@ -67,7 +67,7 @@ void StatusService::HandleUpdate(StatusUpdate update) {
 // and would meanwhile report its old one as healthy.
 void StatusService::HandleLinkStatesChanged(Time now) {
   if (!state_.is_member) return;
-  if (!IsQuorum(state_.link_states.FindComponent())) {
+  if (state_.MayBeEvicted()) {
     answer_time_ = kNever;
   } else if (answer_time_ == kNever) {
     answer_time_ = now + kRootTimeout;
@@ -90,8 +90,8 @@ void StatusService::Poll(Time now) {
     return;
   }
   // The status of a side that cannot continue would contradict that of the cluster.
+  if (state_.MayBeEvicted()) return;
   const MachineSet component = state_.link_states.FindComponent();
-  if (!IsQuorum(component)) return;
   const bool has_suspected_members = !state_.view.members.IsSubsetOf(component);
   if (std::exchange(needs_query_, false)) StartQuery(has_suspected_members, now);
   if (state_.IsRoot()) return AnswerAsRoot(has_suspected_members, now);
@@ -114,17 +114,16 @@ void StatusService::AnswerLateRequests(Time now) {
   for (const ClientRequest& request : requests_) deadline_ = std::min(deadline_, request.deadline);
 }
 
-bool StatusService::IsQuorum(const MachineSet& component) const {
-  return HasQuorum(component, state_.view.members, state_.GetExpectedMachines());
-}
-
 bool StatusService::HasChildQuery() const {
   return std::ranges::any_of(children_, [](const Child& child) { return !child.queries.empty(); });
 }
 
 ClusterStatus StatusService::BuildLocalStatus() const {
-  return BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult().machines,
-                     environment_);
+  const TelemetryResult& telemetry = telemetry_.GetResult();
+  ClusterStatus status =
+      BuildStatus(state_, replica_, commit_times_, telemetry.machines, environment_);
+  status.load_step_count = telemetry.step_count;
+  return status;
 }
 
 ClusterStatus StatusService::BuildRootStatus(Time now) const {

@@ -92,7 +92,6 @@ class StatusService {
     needs_query_ = true;
     return sequence_ + 1;
   }
-  [[nodiscard]] bool IsQuorum(const MachineSet& component) const;
   [[nodiscard]] bool HasChildQuery() const;
   [[nodiscard]] ClusterStatus BuildLocalStatus() const;
   [[nodiscard]] ClusterStatus BuildRootStatus(Time now) const;
@@ -117,7 +116,7 @@ class StatusService {
   std::uint64_t sequence_ = 0;  // Of the latest query.
   bool needs_query_ = false;
   Time deadline_ = kNever;
-  Time answer_time_{};  // No status is given before it. kNever while the machine lacks a quorum.
+  Time answer_time_{};  // No status is given before it. kNever while the machine may be evicted.
 
   // On the root.
   Time next_update_time_{};

@@ -23,6 +23,7 @@ void TelemetryCollector::SetResult(TelemetryResult result) {
 
 void TelemetryCollector::HandleRequest(const TelemetryRequest& request) {
   channel_.SendToChildren(EncodeControlMessage(request));
+  round_step_count_ = state_.registry.decided_step_count;
   report_ = {request.round, {{state_.machine, local_telemetry_, compute_load_}}};
   for (const Port port : state_.child_ports) awaited_ports_.set(port);
   FinishRoundIfComplete();
@@ -42,7 +43,7 @@ void TelemetryCollector::FinishRoundIfComplete() {
     channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(report_));
   } else {
     result_ = {(std::uint64_t{state_.record.epoch} << 32U) | report_.round,
-               std::move(report_.machines)};
+               std::move(report_.machines), round_step_count_};
   }
   report_.machines = {};
 }

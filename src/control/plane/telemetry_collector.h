@@ -10,7 +10,8 @@ namespace hulmesh {
 struct TelemetryResult {
   std::uint64_t version = 0;  // The root's epoch and round. 0 before the first round.
   std::vector<MachineTelemetry> machines;
-  HULMESH_FIELDS(version, machines)
+  std::uint64_t step_count = 0;  // The root's `decided_step_count` at the round's start.
+  HULMESH_FIELDS(version, machines, step_count)
 };
 
 // Collects all members' loads in the latest committed step, in rounds that the root starts. A round
@@ -44,6 +45,7 @@ class TelemetryCollector {
   ComputeLoad compute_load_;
   TelemetryReport report_;
   std::bitset<kPortCount> awaited_ports_;
+  std::uint64_t round_step_count_ = 0;
   TelemetryResult result_;
 };
 

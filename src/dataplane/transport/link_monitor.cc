@@ -105,8 +105,10 @@ void LinkMonitor::SetInboundCapacity(Port port, float capacity) {
 
 bool LinkMonitor::TakeStall(Port port) {
   Link& link = links_[port];
+  // The estimates of a TCP link end at kMaxStalledFraction, so only RecordStall reports its stalls.
   return std::exchange(link.has_stalled, false) ||
-         (link.capacity < kMaxStalledFraction && link.capacity * nominal_rate_ < kMaxStalledRate);
+         (link.capacity < (1 - kMinRelativeChange) * kMaxStalledFraction &&
+          link.capacity * nominal_rate_ < kMaxStalledRate);
 }
 
 bool LinkMonitor::TakeRateProbe(Port port) {

@@ -29,6 +29,8 @@ class LinkMonitor {
   // second. That is three segments; TCP delivers more unless its retransmission timeouts repeat.
   static constexpr double kMaxStalledFraction = 0.01;
   static constexpr double kMaxStalledRate = 4'500;
+  // A TCP connection has stalled after this time: several of the longest retransmission timeouts.
+  static constexpr Duration kMaxStallTime = std::chrono::seconds(5);
   // The longest time between two frames on a link.
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
@@ -47,6 +49,10 @@ class LinkMonitor {
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // One of the link's connections has delivered next to nothing for seconds.
   void RecordStall(Port port) { links_[port].has_stalled = true; }
+  // One of them has delivered a part of a backlog, but slowly.
+  void RecordSlowBacklog(Port port, Time now) {
+    links_[port].slow_backlog_end = now + kMaxStallTime;
+  }
   // Records the fraction of the nominal rate that this machine's CPU time allows on each link.
   void RecordForwardingFraction(float fraction);
   // Records that this process could not run for `delay` before `now`. That time does not count as
@@ -57,6 +63,8 @@ class LinkMonitor {
   // Takes the neighbor's measurement; a slow link needs longer for one record.
   void SetInboundCapacity(Port port, float capacity);
   void SetRole(Port port, LinkRole role) { links_[port].role = role; }
+  // As in FindCongestedPorts.
+  void SetCongested(Port port, bool is_congested) { links_[port].is_congested = is_congested; }
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
@@ -64,6 +72,10 @@ class LinkMonitor {
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
   // Returns true, once, after RecordStall, and always while the measured rate is that of a stall.
   [[nodiscard]] bool TakeStall(Port port);
+  [[nodiscard]] bool HasSlowBacklog(Port port, Time now) const {
+    return now < links_[port].slow_backlog_end;
+  }
+  [[nodiscard]] bool IsCongested(Port port) const { return links_[port].is_congested; }
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
@@ -125,6 +137,8 @@ class LinkMonitor {
     float inbound_capacity = 1;
     bool is_rate_probe_due = false;
     bool has_stalled = false;
+    bool is_congested = false;
+    Time slow_backlog_end{};
   };
 
   [[nodiscard]] static Duration GetLateness(const Link& link);

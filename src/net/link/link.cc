@@ -90,8 +90,12 @@ std::size_t Link::Receive(const PollSet& poll_set, LinkEndpoint& endpoint) {
 
 std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   const Time now = ReadClock();
-  if (is_reset_requested_ || (tcp_ != nullptr && tcp_->DetectFailure(now)))
-    Disconnect(endpoint, now);
+  if (tcp_ != nullptr && tcp_->DetectFailure(now)) {
+    if (IsUp())
+      spdlog::warn("link {} is closed: its connection delivers no byte", FormatDirection(port_));
+    is_reset_requested_ = true;
+  }
+  if (is_reset_requested_) Disconnect(endpoint, now);
   channel_->Update(now);
   if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
   padding_bytes_ += channel_->TakeProbeBytes(now);

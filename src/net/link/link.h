@@ -47,9 +47,9 @@ class Link {
     return wire_ != nullptr ? wire_->GetNextReleaseTime() : kNever;
   }
   [[nodiscard]] bool HasOutput() const { return connection_.socket.HasOutput(); }
-  // Returns whether any connection of this port, also a plane's, has stalled since the previous
-  // call.
-  [[nodiscard]] bool TakeStall() { return tcp_ != nullptr && tcp_->TakeStall(); }
+  void ReportProgress(LinkMonitor& monitor, Time now) {
+    if (tcp_ != nullptr) tcp_->ReportProgress(monitor, port_, now);
+  }
   // Returns whether a control message was written since the previous call.
   [[nodiscard]] bool TakeControlFlag() {
     return std::exchange(connection_.has_sent_control_message, false);

@@ -187,9 +187,7 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   }
   LinkMonitor& monitor = node_.GetLinkMonitor();
   monitor.RecordForwardingFraction(stalls_.GetForwardingFraction());
-  for (Port port = 0; port < kPortCount; ++port) {
-    if (links_[port].TakeStall()) monitor.RecordStall(port);
-  }
+  for (Link& link : links_) link.ReportProgress(monitor, now);
 }
 
 LinkConnector::Demands LinkSet::GetDemands() const {

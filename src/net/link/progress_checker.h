@@ -24,24 +24,30 @@ class ProgressChecker {
 
   [[nodiscard]] bool IsDue(Time now) const { return now >= next_time_; }
   // Takes the counters and the total of written bytes. Returns kNormal unless the same bytes have
-  // waited for seconds, although the receiver had room.
+  // waited for seconds, although the receiver had room. Time in which the path `is_congested` does
+  // not count, until kHangTimeout has passed without a byte.
   [[nodiscard]] Progress CheckProgress(const TcpCounters& counters, std::uint64_t written_bytes,
-                                       Time now);
+                                       Time now, bool is_congested = false);
+  // True if bytes have waited throughout the latest interval, and few but some were delivered.
+  [[nodiscard]] bool HasSlowBacklog() const { return has_slow_backlog_; }
 
  private:
   struct Backlog {
     Time time{};
     TcpCounters counters;
     std::uint64_t written_bytes = 0;
-    Time progress_time{};
     Duration backoff_time{};  // The total of the check intervals that delivered hardly a segment.
   };
 
+  // Returns whether the connection was slow since `start`, although the receiver had room.
+  [[nodiscard]] bool IsSlow(const Backlog& start, const TcpCounters& counters, Time now) const;
+
   double min_rate_;
   Time next_time_{};
-  Time previous_time_{};
-  std::uint64_t previous_acknowledged_bytes_ = 0;
+  Time progress_time_{};  // When bytes were last delivered, or had no reason to be.
+  Backlog previous_;      // As of the previous check.
   std::optional<Backlog> backlog_;
+  bool has_slow_backlog_ = false;
 };
 
 }  // namespace hulmesh

@@ -53,6 +53,32 @@ TEST(ProgressCheckerTest, ConnectionStopsFiveSecondsAfterItsReceiverHasRoomAgain
   EXPECT_EQ(find_stop_time(kNever), kNever);
 }
 
+TEST(ProgressCheckerTest, CongestionDefersTheStopUntilTheHangTimeout) {
+  const auto find_stop_time = [](Time congestion_end_time) {
+    ProgressChecker checker(125e6);
+    Time now{};
+    while (checker.CheckProgress({}, 100, now, now <= congestion_end_time) == Progress::kNormal)
+      now += 1s;
+    return now;
+  };
+  EXPECT_EQ(find_stop_time(10s), 15s);
+  EXPECT_EQ(find_stop_time(kNever), 30s);
+}
+
+TEST(ProgressCheckerTest, BacklogIsSlowOnlyIfFewButSomeBytesAreDelivered) {
+  const auto has_slow_backlog = [](std::uint64_t delivered_bytes, std::uint64_t written_bytes) {
+    ProgressChecker checker(125e6);
+    EXPECT_EQ(checker.CheckProgress({}, written_bytes, 0s), Progress::kNormal);
+    EXPECT_EQ(checker.CheckProgress({.acknowledged_bytes = delivered_bytes}, written_bytes, 1s),
+              Progress::kNormal);
+    return checker.HasSlowBacklog();
+  };
+  EXPECT_TRUE(has_slow_backlog(1'500, 256'000));
+  EXPECT_FALSE(has_slow_backlog(0, 256'000));
+  EXPECT_FALSE(has_slow_backlog(1'500, 1'500));
+  EXPECT_FALSE(has_slow_backlog(50'000'000, 60'000'000));
+}
+
 TEST(ProgressCheckerTest, AcceptsIdleAndSlowLinksAndLateReceivers) {
   EXPECT_EQ(FindStallSecond(125e6, 0, 0), 0);
   EXPECT_EQ(FindStallSecond(125e6, 100, 100), 0);

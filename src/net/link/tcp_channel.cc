@@ -116,10 +116,18 @@ void TcpChannel::MeasureBacklog() {
 bool TcpChannel::DetectFailure(Time now) {
   const BufferedSocket& socket = connection_.socket;
   if (!socket.IsOpen() || !progress_.IsDue(now)) return false;
-  const Progress progress = progress_.CheckProgress(ReadTcpCounters(socket.GetDescriptor()),
-                                                    socket.GetWrittenBytes(), now);
+  const Progress progress =
+      progress_.CheckProgress(ReadTcpCounters(socket.GetDescriptor()), socket.GetWrittenBytes(),
+                              now, group_->has_congested_uplink);
   if (progress == Progress::kStalled) group_->has_stalled = true;
+  if (progress_.HasSlowBacklog()) group_->has_slow_backlog = true;
   return progress == Progress::kStopped;
+}
+
+void TcpChannel::ReportProgress(LinkMonitor& monitor, Port port, Time now) {
+  if (group_->has_stalled.exchange(false)) monitor.RecordStall(port);
+  if (group_->has_slow_backlog.exchange(false)) monitor.RecordSlowBacklog(port, now);
+  group_->has_congested_uplink = monitor.IsCongested(port);
 }
 
 std::size_t TcpChannel::GetBudget(std::size_t queued_bytes, Time /*now*/) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "dataplane/transport/link_monitor.h"
 #include "net/link/link_channel.h"
 #include "net/link/progress_checker.h"
 #include "net/link/rate_estimator.h"
@@ -29,7 +30,8 @@ class TcpChannel final : public LinkChannel {
   void SetNominalRate(double nominal_rate, Time now) override;
   // Checks the connection's progress, and returns true if it has stopped.
   [[nodiscard]] bool DetectFailure(Time now);
-  [[nodiscard]] bool TakeStall() { return group_->has_stalled.exchange(false); }
+  // Passes the progress of all of the link's connections to `monitor`, and its verdict to them.
+  void ReportProgress(LinkMonitor& monitor, Port port, Time now);
 
   void HandleDisconnection() override;
   void Update(Time now) override;

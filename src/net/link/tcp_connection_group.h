@@ -45,6 +45,8 @@ class TcpConnectionGroup {
   std::atomic<double> rate_fraction = 1;  // Both as in RateEstimator.
   std::atomic<bool> is_congested = false;
   std::atomic<bool> has_stalled = false;
+  std::atomic<bool> has_slow_backlog = false;
+  std::atomic<bool> has_congested_uplink = false;  // As in LinkMonitor::IsCongested.
 
  private:
   std::mutex mutex_;  // Guards the following, and the sockets and counters of the members.

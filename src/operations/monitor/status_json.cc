@@ -246,6 +246,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"unclaimed_result_count", get_result_count(&ResultCounts::unclaimed_count)},
       {"recent_steps", DescribeSteps(status.recent_steps)},
       {"estimated_ideal_seconds", ideal_seconds ? json(*ideal_seconds) : json()},
+      {"load_step_count", status.load_step_count},
       {"degraded_links", DescribeLinks(config, status.links, IsDegraded)},
       {"down_links", DescribeLinks(config, status.links, is_down)},
       {"busiest_links",
