@@ -6,6 +6,7 @@
 #include "client/library/status_query.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
+#include "operations/cluster/configured_settings.h"
 #include "operations/cluster/host_file.h"
 #include "operations/cluster/wiring_file.h"
 #include "tools/workload/static_weights.h"
@@ -98,7 +99,12 @@ int RunUp(const UpArguments& arguments) {
   }
   const bool is_creation = !std::filesystem::exists(state_directory.GetConfigPath()) &&
                            (hosts.empty() || arguments.may_create_cluster);
-  const LaunchResult result = StartCluster(state_directory, config, options);
+  // A settings file is that of the other hosts, to which this host's must become equal.
+  const bool changes_own_file =
+      !options.has_settings_file && std::filesystem::exists(state_directory.GetConfigPath());
+  const LaunchResult result = StartCluster(
+      state_directory,
+      changes_own_file ? RevertConfiguredSettings(state_directory, config) : config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
   if (options.last_stage == LaunchStage::kServing && !is_creation)
     WarnOfOverriddenFlags(state_directory, arguments.cluster_flags, config);

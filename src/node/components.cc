@@ -78,6 +78,7 @@ NodeComponents::NodeComponents(const ClusterConfig& initial_config, const NodeOp
       rebalancer(state, demand_collector, rebalancer_adapter),
       gateway(state, clients, control, jobs, exchange, shards, *store, demand_recorder,
               demand_collector) {
+  state.explicit_setting_keys = options.explicit_setting_keys;
   control.SetCheckpoint(store->LoadCheckpoint());
   UpdateRoutedPlacement(*this);
 }

@@ -4,7 +4,9 @@
 #include <bitset>
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/log_level.h"
@@ -84,6 +86,8 @@ struct NodeOptions {
   std::size_t max_inline_batch_bytes = kMaxInlineBatchBytes;
   bool is_second_plane_shared = false;              // As in ShardSet::SmallBatchRule.
   std::optional<std::size_t> min_overlapped_bytes;  // Replaces kMinOverlappedBytes.
+  // The settings of the configuration that come from flags of this start, and not from a file.
+  std::set<std::string> explicit_setting_keys;
 };
 
 struct NodeStatus {

@@ -1,5 +1,7 @@
 #include "topology/copy_holders.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace hulmesh {
@@ -135,6 +137,30 @@ std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const Mach
   for (const MachineId machine : machines) try_add_holder(machine, true);
   for (const MachineId machine : machines) try_add_holder(machine, false);
   return holders;
+}
+
+std::optional<std::string> DescribeMissingFailureDomain(const ClusterConfig& config,
+                                                        const MachineSet& members,
+                                                        const MachineSet& out_of_service) {
+  const MachineSet in_service = MachineSet::MakeFull(config.GetMachineCount()) - out_of_service;
+  if (config.copy_count == 1 || in_service.IsSubsetOf(members)) return std::nullopt;
+  for (const auto* domains : {&config.rack_indexes, &config.host_indexes}) {
+    const auto spans_two_domains = [&](const MachineSet& machines) {
+      const std::vector<MachineId> list = machines.ToVector();
+      return std::ranges::any_of(
+          list, [&](MachineId machine) { return domains->at(machine) != domains->at(list[0]); });
+    };
+    if (domains->empty() || spans_two_domains(in_service & members) ||
+        !spans_two_domains(in_service)) {
+      continue;
+    }
+    const char* domain = domains == &config.rack_indexes ? "rack" : "host";
+    return fmt::format(
+        "--copies={0} needs a second {1} to store the results; start its machines, or accept a "
+        "single {1} with `hulmesh drain` of the dead machines {2}",
+        config.copy_count, domain, (in_service - members).ToString());
+  }
+  return std::nullopt;
 }
 
 }  // namespace hulmesh

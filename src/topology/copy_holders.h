@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/machine_set.h"
@@ -26,5 +28,11 @@ namespace hulmesh {
 // Returns all machines: `rank`, its nearby holders, and then the others by distance.
 [[nodiscard]] std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config,
                                                           MachineId rank);
+
+// Returns why `members` cannot store a result in two racks, or on two hosts, although several are
+// in service, and the remedy. No step may commit then. `out_of_service` has the drained machines,
+// and the deferred ones that have never joined.
+[[nodiscard]] std::optional<std::string> DescribeMissingFailureDomain(
+    const ClusterConfig& config, const MachineSet& members, const MachineSet& out_of_service);
 
 }  // namespace hulmesh

@@ -18,7 +18,8 @@ int ParseInteger(std::string_view flag, std::string_view text) {
 }
 
 constexpr auto kSettings = std::to_array<LiveSetting>({
-    {"--link-rate", "Nominal rate of each direction of a link, such as 1Gbit, or unlimited",
+    {"--link-rate", "link_bytes_per_second",
+     "Nominal rate of each direction of a link, such as 1Gbit, or unlimited",
      [](const ClusterConfig& config) { return FormatLinkRate(config.link_bytes_per_second); },
      [](std::string_view text, ClusterConfig& config) {
        const double rate = ParseLinkRate(text);
@@ -27,12 +28,14 @@ constexpr auto kSettings = std::to_array<LiveSetting>({
                FormatLinkRate(kMinChangedLinkBytesPerSecond));
        config.link_bytes_per_second = rate;
      }},
-    {"--rebalance-slots", "Slots a layer for the rebalancer; 0 turns it off",
+    {"--rebalance-slots", "rebalance_slot_count",
+     "Slots a layer for the rebalancer; 0 turns it off",
      [](const ClusterConfig& config) { return std::to_string(config.rebalance_slot_count); },
      [](std::string_view text, ClusterConfig& config) {
        config.rebalance_slot_count = ParseInteger("--rebalance-slots", text);
      }},
-    {"--retain-steps", "Newer steps after which received results expire, or default",
+    {"--retain-steps", "retained_step_count",
+     "Newer steps after which received results expire, or default",
      [](const ClusterConfig& config) -> std::string {
        return config.retained_step_count ? std::to_string(*config.retained_step_count) : "default";
      },
@@ -40,7 +43,7 @@ constexpr auto kSettings = std::to_array<LiveSetting>({
        config.retained_step_count.reset();
        if (text != "default") config.retained_step_count = ParseInteger("--retain-steps", text);
      }},
-    {"--retain-unclaimed",
+    {"--retain-unclaimed", "unclaimed_retention",
      "Serving time after which results that no client has received expire, or never",
      [](const ClusterConfig& config) -> std::string {
        return config.unclaimed_retention ? FormatDuration(*config.unclaimed_retention) : "never";
@@ -56,6 +59,19 @@ const LiveSetting& GetSetting(std::string_view flag) {
   return *found;
 }
 
+bool HasFileChanged(const ClusterConfig& initial_config, const SettingOverride& entry) {
+  return entry.replaced_value != GetSetting(entry.flag).format_value(initial_config);
+}
+
+bool ExtendsRetention(const ClusterConfig& initial_config, const SettingOverride& entry) {
+  ClusterConfig config = initial_config;
+  GetSetting(entry.flag).parse_value(entry.value, config);
+  return config.GetRetainedStepCount(true) > initial_config.GetRetainedStepCount(true) ||
+         config.GetRetainedStepCount(false) > initial_config.GetRetainedStepCount(false) ||
+         config.unclaimed_retention.value_or(Duration::max()) >
+             initial_config.unclaimed_retention.value_or(Duration::max());
+}
+
 }  // namespace
 
 std::span<const LiveSetting> ListLiveSettings() { return kSettings; }
@@ -63,7 +79,7 @@ std::span<const LiveSetting> ListLiveSettings() { return kSettings; }
 SettingOverrides MergeOverrides(const ClusterConfig& initial_config, SettingOverrides overrides,
                                 const SettingOverrides& changes) {
   std::erase_if(overrides, [&](const SettingOverride& each) {
-    return each.replaced_value != GetSetting(each.flag).format_value(initial_config);
+    return HasFileChanged(initial_config, each) && !ExtendsRetention(initial_config, each);
   });
   for (const SettingOverride& change : changes) {
     const LiveSetting& setting = GetSetting(change.flag);
@@ -76,8 +92,21 @@ SettingOverrides MergeOverrides(const ClusterConfig& initial_config, SettingOver
   return overrides;
 }
 
+SettingOverrides RemoveOverridesOfFlags(const ClusterConfig& initial_config,
+                                        SettingOverrides overrides,
+                                        const std::set<std::string>& explicit_keys) {
+  std::erase_if(overrides, [&](const SettingOverride& each) {
+    return explicit_keys.contains(GetSetting(each.flag).key) &&
+           HasFileChanged(initial_config, each);
+  });
+  return overrides;
+}
+
 void ApplyOverrides(const ClusterConfig& initial_config, const SettingOverrides& overrides,
                     ClusterConfig& config) {
+  // Only an override of these two can end while a process runs.
+  config.retained_step_count = initial_config.retained_step_count;
+  config.unclaimed_retention = initial_config.unclaimed_retention;
   for (const SettingOverride& each : MergeOverrides(initial_config, overrides))
     GetSetting(each.flag).parse_value(each.value, config);
   // `hulmesh up` may have raised --min-replicas since the change.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@ namespace hulmesh {
 
 struct LiveSetting {
   const char* flag;
+  const char* key;  // In cluster.json.
   const char* description;
   std::string (*format_value)(const ClusterConfig& config);
   void (*parse_value)(std::string_view text, ClusterConfig& config);  // Throws InvalidArgument.
@@ -19,7 +21,8 @@ struct LiveSetting {
 
 [[nodiscard]] std::span<const LiveSetting> ListLiveSettings();
 
-// Replaces a value of cluster.json, until `hulmesh up` changes that value. Stored in etcd.
+// Replaces a value of cluster.json, until that value changes. The file may come from a backup, so a
+// retention above the new value ends only through RemoveOverridesOfFlags. Stored in etcd.
 struct SettingOverride {
   std::string flag;
   std::string value;           // As on the command line.
@@ -36,7 +39,12 @@ using SettingOverrides = std::vector<SettingOverride>;
 [[nodiscard]] SettingOverrides MergeOverrides(const ClusterConfig& initial_config,
                                               SettingOverrides overrides,
                                               const SettingOverrides& changes = {});
-// Writes the values of the `overrides` that are in effect, and no other field, to `config`.
+// Returns `overrides` without those whose value in cluster.json a flag of `hulmesh up` has changed.
+// `explicit_keys` are the keys of such flags.
+[[nodiscard]] SettingOverrides RemoveOverridesOfFlags(const ClusterConfig& initial_config,
+                                                      SettingOverrides overrides,
+                                                      const std::set<std::string>& explicit_keys);
+// Writes the values in use to `config`, and changes no other setting.
 void ApplyOverrides(const ClusterConfig& initial_config, const SettingOverrides& overrides,
                     ClusterConfig& config);
 

@@ -1,5 +1,6 @@
 """`hulmesh configure` changes settings while the cluster serves."""
 
+import shutil
 import time
 
 import pytest
@@ -131,3 +132,44 @@ def test_change_reaches_a_stopped_host_and_survives_restarts(create_hosts):
     hosts.assert_stored(*stored)
     assert restart_hosts("--link-rate=20Mbit") == settings | {"--link-rate": "20Mbit"}
     assert restart_hosts("--link-rate=50Mbit") == settings | {"--link-rate": "50Mbit"}
+
+
+def test_only_a_flag_lowers_a_configured_retention(configure, run_hulmesh, tmp_path):
+    with start_small_cluster("2x1x1", retain_steps=4) as cluster:
+
+        def restart_cluster(*flags):
+            run_hulmesh("down", "--state-dir", cluster.state_dir)
+            run_hulmesh("up", "--state-dir", cluster.state_dir, *flags)
+
+        def get_retention():
+            settings = parse_settings(configure(cluster))
+            return settings["--retain-steps"], settings["--retain-unclaimed"]
+
+        old_file = shutil.copy(cluster.state_dir / "cluster.json", tmp_path)
+        restart_cluster("--retain-steps=2", "--retain-unclaimed=10m")
+        configure(cluster, "--retain-steps=100", "--retain-unclaimed=never")
+        with cluster.connect([0]) as client:
+            batches = make_batches(client, 5)
+            steps = [client.exchange(batches).step for _ in range(10)]
+        restart_cluster("--settings", old_file)
+        with cluster.connect([0]) as client:
+            client.exchange(batches)
+            assert_results_equal({0: client.fetch(steps[0], 0)}, batches)
+        assert get_retention() == ("100", "never")
+
+        restart_cluster("--retain-steps=3")
+        wait_until(lambda: get_retention() == ("3", "never"))
+        with cluster.connect([0]) as client, pytest.raises(hulmesh.ResultExpired):
+            client.exchange(batches)
+            client.fetch(steps[0], 0)
+
+
+def test_host_joins_with_the_flag_of_a_configured_value(create_hosts):
+    hosts = create_hosts()
+    hosts.start_all()
+    hosts.run("a", "configure", "--retain-steps=64")
+    hosts.run("b", "down")
+    hosts.run("b", "up", "--retain-steps=64", "--timeout=30")
+    hosts.wait_until_healthy()
+    hosts.run("b", "up", "--retain-steps=64")
+    assert parse_settings(hosts.run("b", "configure"))["--retain-steps"] == "64"

@@ -39,7 +39,9 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now) {
   registry.jobs.EndAllJobs(
       SkipNumbers(registry.jobs.GetNextJobId(), kJobGap, seconds * kStepsPerSecond));
   registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
-  registry.results.skipped_steps.InsertRange({known_step_count, registry.decided_step_count});
+  const auto machine_count = static_cast<int>(record.machines.size());
+  registry.results.SkipSteps({known_step_count, registry.decided_step_count}, machine_count);
+  registry.repairs.ForgetPeriods(machine_count);
   // Readers of the archive stop at the expired steps, and so never walk through the gap.
   registry.retention.PinOutcomes(registry.members, known_step_count);
   registry.retention.ApplyEntry(

@@ -21,9 +21,12 @@ void ProposeSettings(const ClusterConfig& initial_config, const Registry& regist
   entries.emplace_back(std::move(entry));
 }
 
-void RemoveObsoleteOverrides(const ClusterConfig& initial_config, const Registry& registry,
+void RemoveObsoleteOverrides(const ClusterConfig& initial_config,
+                             const std::set<std::string>& explicit_keys, const Registry& registry,
                              std::vector<LogEntry>& entries) {
-  SettingsChanged entry{MergeOverrides(initial_config, registry.setting_overrides)};
+  if (registry.setting_overrides.empty()) return;
+  SettingsChanged entry{RemoveOverridesOfFlags(
+      initial_config, MergeOverrides(initial_config, registry.setting_overrides), explicit_keys)};
   if (entry.overrides != registry.setting_overrides) entries.emplace_back(std::move(entry));
 }
 

@@ -13,8 +13,10 @@ void ProposeSettings(const ClusterConfig& initial_config, const Registry& regist
                      const SettingOverrides& changes, std::vector<LogEntry>& entries);
 
 // Appends an entry if `hulmesh up` has changed a replaced value. Its override would otherwise take
-// effect again after a later `up` with the earlier value.
-void RemoveObsoleteOverrides(const ClusterConfig& initial_config, const Registry& registry,
+// effect again after a later `up` with the earlier value. `explicit_keys` is as in
+// RemoveOverridesOfFlags.
+void RemoveObsoleteOverrides(const ClusterConfig& initial_config,
+                             const std::set<std::string>& explicit_keys, const Registry& registry,
                              std::vector<LogEntry>& entries);
 
 }  // namespace hulmesh

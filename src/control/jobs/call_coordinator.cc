@@ -4,9 +4,13 @@
 #include "control/jobs/job_model.h"
 #include "control/jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
+
+// A finished call waits this long for an evicted host or rack, which may only have stalled.
+constexpr Duration kFailureDomainTimeout = std::chrono::seconds(10);
 
 // True if an active client has no rank in the job's next call, since its ranks have returned one by
 // one, for later calls. The job must not start without it, or it would miss the restart.
@@ -163,11 +167,33 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
   if (call.failure && call.failure->code == FailureCode::kOwnerChange && job.HasUnannouncedJoin())
     return ProposeFailure(job, call.layer, job.MakeJoinFailure(), false);
   if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
-  if (call.finished && job.is_running)
+  if (call.finished && job.is_running) {
+    if (const std::optional<std::string> cause = DescribeMissingDomain())
+      return AwaitFailureDomain(job, call, *cause);
     return !DelayCommit(job) && ProposeCommit(job, *call.finished, call.finish_time);
+  }
   if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
   if (call.inquiry && ProposeInquiryResult(job, call)) return true;
   return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
+}
+
+std::optional<std::string> CallCoordinator::DescribeMissingDomain() const {
+  const Registry& state = proposal_.GetState();
+  return DescribeMissingFailureDomain(
+      config_, state.members,
+      state.epochs.GetLatestRecord().drained | (config_.deferred_machines - state.joined_machines));
+}
+
+// The epoch that admits the domain has the results stored and reported again.
+bool CallCoordinator::AwaitFailureDomain(const Job& job, const PendingCall& call,
+                                         const std::string& cause) {
+  const Time deadline = call.finish_time + kFailureDomainTimeout;
+  if (now_ < deadline && !(call.inquiry && call.inquiry->reason == InquiryReason::kExpired)) {
+    ScheduleJob(job.id, deadline);
+    return false;
+  }
+  return ProposeFailure(job, call.layer,
+                        {FailureCode::kTooFewMachines, TruncateText(cause, kMaxTextBytes)}, false);
 }
 
 bool CallCoordinator::DelayCommit(const Job& job) {
@@ -387,7 +413,8 @@ void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
   if (const Time submission_time = FindUnrecordedSubmission({status.job, status.next_index});
       submission_time <= now_ - kSlowCallInterval) {
     status.pending_seconds = ConvertToSeconds(now_ - submission_time);
-    status.awaited = "it is finished, and waits for etcd to record its outcome";
+    status.awaited = DescribeMissingDomain().value_or(
+        "it is finished, and waits for etcd to record its outcome");
     return;
   }
   const auto reports = reports_.find(status.job);

@@ -72,11 +72,15 @@ class CallCoordinator {
   [[nodiscard]] JobReports& GetReports(const Job& job);
   // Returns whether the commit of the job's next call, which is finished, waits for later calls.
   [[nodiscard]] bool DelayCommit(const Job& job);
+  // As DescribeMissingFailureDomain, for the current epoch.
+  [[nodiscard]] std::optional<std::string> DescribeMissingDomain() const;
   // Each of these may add entries, which invalidates `job`, and returns whether it did.
   bool ProposeNextEntry(const Job& job);
   bool ProposeWithoutRanks(const Job& job);
   bool ProposeStart(const Job& job, const PendingCall& call);
   bool ProposeCommit(const Job& job, const CallReport& report, Time report_time);
+  // For a finished call that cannot commit for `cause`.
+  bool AwaitFailureDomain(const Job& job, const PendingCall& call, const std::string& cause);
   bool ProposeInquiryResult(const Job& job, PendingCall& call);
   // For a kQueried inquiry whose answers lack the call.
   bool ProposeAbandonment(const Job& job, PendingInquiry& inquiry);

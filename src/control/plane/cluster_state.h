@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/shared_vector.h"
@@ -55,6 +57,7 @@ struct ClusterState {
 
   const ClusterConfig& initial_config;
   ClusterConfig config;  // With the registry's `setting_overrides`. Other threads need a copy.
+  std::set<std::string> explicit_setting_keys;  // As in NodeOptions.
   const MachineId machine;
   const std::uint64_t incarnation;
   LinkStateDatabase link_states;

@@ -354,7 +354,7 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
       decision->outcome.timing.decision_time = environment_.GetUnixTime();
     }
   }
-  RemoveObsoleteOverrides(state_.initial_config, registry, entries);
+  RemoveObsoleteOverrides(state_.initial_config, state_.explicit_setting_keys, registry, entries);
   placement_coordinator_.AppendEntries(FindPlacementProgress(), now_, entries);
   if (durability_reports_.FindReport(registry.retention.GetLatestMarker().position) != nullptr) {
     entries.emplace_back(MakeRetentionEntry(limits_, registry));

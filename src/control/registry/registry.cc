@@ -90,6 +90,7 @@ struct EntryApplier {
   void operator()(const ResultRetentionUpdated& entry) const {
     registry.results.ApplyEntry(entry, registry.members);
   }
+  void operator()(const ExpiredSteps& entry) const { registry.results.ApplyEntry(entry); }
   void operator()(const RepairCompleted& entry) const {
     registry.repairs.ApplyEntry(entry, registry.epochs.GetLatestRecord());
   }

@@ -21,7 +21,7 @@ using LogEntry =
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
                  MemberOutcomesPinned, JobDispatched, PlacementComputed, RepairCompleted,
-                 RepairResumed, SettingsChanged>;
+                 RepairResumed, SettingsChanged, ExpiredSteps>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {

@@ -15,11 +15,8 @@ bool RepairHistory::IsRepairComplete() const {
 }
 
 void RepairHistory::AddEpoch(const EpochRecord& previous, const EpochRecord& record) {
-  if (periods_.empty()) {
-    // The log of an earlier version has no history.
-    const MachineSet machines = MachineSet::MakeFull(static_cast<int>(record.machines.size()));
-    periods_.push_back({.members = machines, .departed = machines, .is_degraded = true});
-  }
+  // The log of an earlier version has no history.
+  if (periods_.empty()) ForgetPeriods(static_cast<int>(record.machines.size()));
   for (const MachineId machine : previous.GetMembers().ToVector()) {
     if (record.machines.at(machine).incarnation == previous.machines[machine].incarnation) continue;
     for (Period& period : periods_) period.departed.Insert(machine);
@@ -44,6 +41,11 @@ void RepairHistory::ApplyEntry(const RepairCompleted& entry, const EpochRecord& 
 void RepairHistory::MergePeriods() {
   periods_.resize(1);
   periods_.front().is_degraded = true;
+}
+
+void RepairHistory::ForgetPeriods(int machine_count) {
+  const MachineSet machines = MachineSet::MakeFull(machine_count);
+  periods_ = {{.members = machines, .departed = machines, .is_degraded = true}};
 }
 
 }  // namespace hulmesh

@@ -39,6 +39,8 @@ class RepairHistory {
   void ApplyEntry(const RepairCompleted& entry, const EpochRecord& record);
   // Replaces all periods by a degraded one, which overestimates the sole holders.
   void MergePeriods();
+  // For an unknown history, in which any machine may have become a sole holder.
+  void ForgetPeriods(int machine_count);
 
  private:
   std::vector<Period> periods_;  // Oldest first.

@@ -30,8 +30,9 @@ bool ResultRetention::IsRecent(StepId step, JobId job) const {
 }
 
 std::optional<JobId> ResultRetention::FindRecentJob(StepId step) const {
-  for (const StepRun& run : ListRecentSteps()) {
-    if (step >= run.steps.begin && step < run.steps.end) return run.job;
+  if (const StepRun* run = cluster_window_.FindRun({step, step + 1})) return run->job;
+  for (const StepWindow& window : job_windows_) {
+    if (window.FindRun({step, step + 1}) != nullptr) return window.job;
   }
   return std::nullopt;
 }
@@ -44,22 +45,18 @@ std::vector<ResultRetention::StepRun> ResultRetention::ListRecentSteps() const {
   return runs;
 }
 
-bool ResultRetention::IsDisplacedBySkippedSteps(StepId step, const RangeSet& decided_steps) const {
-  const auto count_newer_steps = [step](StepId begin, StepId end) {
-    return end - std::min(end, std::max(begin, step + 1));
-  };
-  std::uint64_t step_count = 0;
-  for (const RangeSet::Range& skipped : skipped_steps.GetRanges()) {
-    for (const RangeSet::Range& decided : decided_steps.GetRanges()) {
-      step_count += count_newer_steps(std::max(skipped.begin, decided.begin),
-                                      std::min(skipped.end, decided.end));
-    }
+// The cluster's window has each committed step from its first one on, except for the skipped ones.
+std::optional<StepId> ResultRetention::FindOldestUnlistedStep(
+    std::uint64_t decided_step_count) const {
+  RangeSet unlisted_steps = skipped_steps;
+  const std::vector<StepRun>& runs = cluster_window_.runs;
+  unlisted_steps.InsertRange({0, runs.empty() ? decided_step_count : runs.front().steps.begin});
+  for (const RangeSet::Range& range : unlisted_steps.GetRanges()) {
+    StepId step = std::max(range.begin, std::min(first_unexpired_step_, first_recent_step_));
+    if (const auto released = released_steps_.FindRange(step)) step = released->end;
+    if (step < range.end) return step;
   }
-  if (step_count == 0) return false;
-  for (const StepRun& run : cluster_window_.runs) {
-    step_count += count_newer_steps(run.steps.begin, run.steps.end);
-  }
-  return step_count >= limits_.cluster_step_count;
+  return std::nullopt;
 }
 
 bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {
@@ -69,17 +66,37 @@ bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {
 
 void ResultRetention::ApplyEntry(const ResultRetentionUpdated& entry, const MachineSet& members) {
   ++update_count_;
+  if (limits_.unclaimed_milliseconds != entry.limits.unclaimed_milliseconds) {
+    // They were rounded up to the grid of the previous limit.
+    for (TimeMark& mark : time_marks_)
+      mark.milliseconds = std::min(mark.milliseconds, serving_milliseconds_);
+  }
   limits_ = entry.limits;
   // Lower limits apply at once, since a full disk permits no further commit.
-  cluster_window_.LimitStepCount(limits_.cluster_step_count);
-  UpdateFirstRecentStep();
+  LimitClusterWindow(limits_.cluster_step_count);
   for (StepWindow& window : job_windows_) window.LimitStepCount(limits_.live_job_step_count);
   if (entry.released_steps.IsEmpty()) return;
   ForgetOldReleases(members);
   released_steps_.Merge(entry.released_steps);
 }
 
-void ResultRetention::UpdateFirstRecentStep() {
+void ResultRetention::ApplyEntry(const ExpiredSteps& entry) {
+  ++update_count_;
+  std::uint64_t recent_step_count = 0;
+  for (const StepRun& run : cluster_window_.runs) {
+    recent_step_count +=
+        run.steps.end - std::clamp(entry.first_recent_step, run.steps.begin, run.steps.end);
+  }
+  LimitClusterWindow(recent_step_count);
+  first_recent_step_ = std::max(first_recent_step_, entry.first_recent_step);
+  first_unexpired_step_ = std::max(first_unexpired_step_, entry.first_unexpired_step);
+  std::erase_if(time_marks_,
+                [&](const TimeMark& mark) { return mark.step_count <= first_unexpired_step_; });
+  released_steps_.Merge(entry.released_steps);
+}
+
+void ResultRetention::LimitClusterWindow(std::uint64_t max_step_count) {
+  first_recent_step_ = std::max(first_recent_step_, cluster_window_.LimitStepCount(max_step_count));
   if (cluster_window_.step_count == limits_.cluster_step_count && !cluster_window_.runs.empty()) {
     first_recent_step_ = cluster_window_.runs.front().steps.begin;
   }
@@ -98,13 +115,13 @@ void ResultRetention::ForgetOldReleases(const MachineSet& members) {
   RangeSet kept_steps;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     const RangeSet::Range& range = ranges[index];
-    const auto overlaps = [&](const StepWindow& window) { return window.Overlaps(range); };
+    const auto overlaps = [&](const StepWindow& window) {
+      return window.FindRun(range) != nullptr;
+    };
     if (index + kMaxReleasedRangeCount >= ranges.size() ||
         (range.begin < absent_copy_end && range.end > first_unexpired_step_) ||
         overlaps(cluster_window_) || std::ranges::any_of(job_windows_, overlaps)) {
       kept_steps.InsertRange(range);
-    } else {
-      forgotten_release_end = std::max(forgotten_release_end, range.end);
     }
   }
   released_steps_ = std::move(kept_steps);
@@ -112,16 +129,16 @@ void ResultRetention::ForgetOldReleases(const MachineSet& members) {
 
 void ResultRetention::AddOutcome(const Outcome& outcome, const JobTable& jobs) {
   if (!outcome.IsCommitted()) return;
-  cluster_window_.AddStep(outcome, limits_.cluster_step_count);
-  if (cluster_window_.runs.empty()) first_recent_step_ = outcome.step + 1;
-  UpdateFirstRecentStep();
+  cluster_window_.AddStep(outcome);
+  LimitClusterWindow(limits_.cluster_step_count);
   const JobId job = outcome.call.job;
   if (jobs.FindJob(job) == nullptr) return;
   auto window = std::ranges::lower_bound(job_windows_, job, {}, &StepWindow::job);
   if (window == job_windows_.end() || window->job != job) {
     window = job_windows_.insert(window, {job});
   }
-  window->AddStep(outcome, limits_.live_job_step_count);
+  window->AddStep(outcome);
+  window->LimitStepCount(limits_.live_job_step_count);
 }
 
 void ResultRetention::HandleClientsChanged(const JobTable& jobs) {
@@ -184,26 +201,38 @@ void ResultRetention::AddEpoch(const MachineSet& removed_machines,
   }
 }
 
-bool ResultRetention::StepWindow::Overlaps(RangeSet::Range steps) const {
-  const auto run = std::ranges::upper_bound(runs, steps.begin, {},
-                                            [](const StepRun& other) { return other.steps.end; });
-  return run != runs.end() && run->steps.begin < steps.end;
+void ResultRetention::SkipSteps(RangeSet::Range steps, int machine_count) {
+  skipped_steps.InsertRange(steps);
+  removal_step_counts_.assign(machine_count, steps.end);
 }
 
-void ResultRetention::StepWindow::AddStep(const Outcome& outcome, std::uint64_t max_step_count) {
+const ResultRetention::StepRun* ResultRetention::StepWindow::FindRun(RangeSet::Range steps) const {
+  const auto run = std::ranges::upper_bound(runs, steps.begin, {},
+                                            [](const StepRun& other) { return other.steps.end; });
+  return run != runs.end() && run->steps.begin < steps.end ? &*run : nullptr;
+}
+
+void ResultRetention::StepWindow::AddStep(const Outcome& outcome) {
   if (runs.empty() || runs.back().steps.end != outcome.step ||
       runs.back().job != outcome.call.job || runs.back().ranks != outcome.ranks) {
     runs.push_back({{outcome.step, outcome.step}, outcome.call.job, outcome.ranks});
   }
   ++runs.back().steps.end;
   ++step_count;
-  LimitStepCount(max_step_count);
 }
 
-void ResultRetention::StepWindow::LimitStepCount(std::uint64_t max_step_count) {
-  for (; step_count > max_step_count; --step_count) {
-    if (++runs.front().steps.begin == runs.front().steps.end) runs.erase(runs.begin());
+StepId ResultRetention::StepWindow::LimitStepCount(std::uint64_t max_step_count) {
+  StepId end_step = 0;
+  auto run = runs.begin();
+  while (step_count > max_step_count) {
+    const std::uint64_t count =
+        std::min(step_count - max_step_count, run->steps.end - run->steps.begin);
+    step_count -= count;
+    end_step = run->steps.begin += count;
+    if (end_step == run->steps.end) ++run;
   }
+  runs.erase(runs.begin(), run);
+  return end_step;
 }
 
 }  // namespace hulmesh

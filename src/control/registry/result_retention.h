@@ -23,6 +23,15 @@ struct ResultRetentionUpdated {
   HULMESH_FIELDS(limits, released_steps)
 };
 
+// What has expired or was released, as of one state of the log. It is an entry of the decision log
+// if a recovery has lost the entries from which the members know it.
+struct ExpiredSteps {
+  StepId first_recent_step = 0;  // Of the cluster.
+  StepId first_unexpired_step = 0;
+  RangeSet released_steps;
+  HULMESH_FIELDS(first_recent_step, first_unexpired_step, released_steps)
+};
+
 // Says for how long results are kept, as a function of the log. A step is recent while it is among
 // the latest committed steps of the cluster, or of its job while that has a client that is live or
 // may return.
@@ -48,13 +57,14 @@ class ResultRetention {
   [[nodiscard]] std::optional<JobId> FindRecentJob(StepId step) const;
   // Returns all recent steps, some of them twice.
   [[nodiscard]] std::vector<StepRun> ListRecentSteps() const;
-  // Returns whether the steps of `decided_steps` that a recovery has skipped had already displaced
-  // `step` from the cluster's recent steps, so that its holders have dropped its received results.
-  [[nodiscard]] bool IsDisplacedBySkippedSteps(StepId step, const RangeSet& decided_steps) const;
+  // Returns the oldest step that may have a retained result although ListRecentSteps omits it.
+  [[nodiscard]] std::optional<StepId> FindOldestUnlistedStep(
+      std::uint64_t decided_step_count) const;
+  [[nodiscard]] StepId GetFirstRecentStep() const { return first_recent_step_; }
   // An older step that is not recent has expired, even if no client has received its results.
   [[nodiscard]] StepId GetFirstUnexpiredStep() const { return first_unexpired_step_; }
-  // Releases below `forgotten_release_end` may be missing, but not those of recent steps or of the
-  // latest entry.
+  // Old releases may be missing, but not those of recent steps or of the latest entry. The stores
+  // keep them among their receipts.
   [[nodiscard]] const RangeSet& GetReleasedSteps() const { return released_steps_; }
   [[nodiscard]] std::uint64_t GetUpdateCount() const { return update_count_; }
   [[nodiscard]] const RetentionLimits& GetLimits() const { return limits_; }
@@ -62,6 +72,7 @@ class ResultRetention {
   [[nodiscard]] bool WasMemberSince(MachineId machine, StepId step) const;
 
   void ApplyEntry(const ResultRetentionUpdated& entry, const MachineSet& members);
+  void ApplyEntry(const ExpiredSteps& entry);
   void AddOutcome(const Outcome& outcome, const JobTable& jobs);
   // Called after each entry that can attach or take a job's client.
   void HandleClientsChanged(const JobTable& jobs);
@@ -69,10 +80,12 @@ class ResultRetention {
                           const JobTable& jobs);
   // Called for each epoch, with the machines that it removes.
   void AddEpoch(const MachineSet& removed_machines, std::uint64_t decided_step_count);
+  // For a recovery of the log. Any machine may have been a member during the lost entries.
+  void SkipSteps(RangeSet::Range steps, int machine_count);
 
   // Trailing fields of the snapshot, which are not part of this class's encoding.
   std::vector<JobAbsence> job_absences;
-  StepId forgotten_release_end = 0;
+  StepId forgotten_release_end = 0;  // Of releases that versions up to 0.5.0 have kept nowhere.
   RangeSet
       skipped_steps;  // By recoveries of the log. The first ones of a range may have committed.
 
@@ -83,9 +96,12 @@ class ResultRetention {
     std::vector<StepRun> runs;  // Ascending.
     HULMESH_FIELDS(job, step_count, runs)
 
-    [[nodiscard]] bool Overlaps(RangeSet::Range steps) const;
-    void AddStep(const Outcome& outcome, std::uint64_t max_step_count);
-    void LimitStepCount(std::uint64_t max_step_count);
+    // Returns the first run that overlaps `steps`, or nullptr.
+    [[nodiscard]] const StepRun* FindRun(RangeSet::Range steps) const;
+    void AddStep(const Outcome& outcome);
+    // Removes the oldest steps. Returns the first step that is newer than those, or 0 if none is
+    // removed.
+    StepId LimitStepCount(std::uint64_t max_step_count);
   };
   // All steps below `step_count` were decided by this serving time.
   struct TimeMark {
@@ -94,7 +110,7 @@ class ResultRetention {
     HULMESH_FIELDS(step_count, milliseconds)
   };
 
-  void UpdateFirstRecentStep();
+  void LimitClusterWindow(std::uint64_t max_step_count);
   void ForgetOldReleases(const MachineSet& members);
   void ExpireAbsentJobs(const JobTable& jobs);
 

@@ -173,10 +173,13 @@ void ValidateSettingsFile(const StateDirectory& state_directory, const ClusterCo
 // file may be a repetition of the first one, with its outdated flags.
 void RecordExplicitSettings(const StateDirectory& state_directory, const ClusterConfig& config,
                             const LaunchOptions& options,
-                            const std::vector<std::string>& changed_keys) {
+                            const std::vector<std::string>& changed_keys, bool is_stopped) {
   UpdateDeployment(state_directory, [&](Deployment& deployment) {
-    if (deployment.host_ips.size() == 1 || deployment.GetLocalMachines(config).empty()) return;
     std::set<std::string>& keys = deployment.explicit_setting_keys;
+    // No node of a single host clears them.
+    if (deployment.host_ips.size() == 1 && is_stopped)
+      keys = {options.flag_setting_keys.begin(), options.flag_setting_keys.end()};
+    if (deployment.host_ips.size() == 1 || deployment.GetLocalMachines(config).empty()) return;
     if (deployment.has_unchecked_settings && (options.deployment || options.has_settings_file)) {
       for (const std::string& key : changed_keys) keys.erase(key);
       deployment.has_copied_settings |= !options.deployment;
@@ -312,7 +315,7 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
                        fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
   }
 
-  if (!is_new) RecordExplicitSettings(state_directory, config, options, changed_keys);
+  if (!is_new) RecordExplicitSettings(state_directory, config, options, changed_keys, was_stopped);
 
   std::optional<ClusterGuard> guard;
   if (is_new || (was_stopped && !has_other_hosts)) {

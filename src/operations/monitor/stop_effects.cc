@@ -8,6 +8,7 @@
 #include "dataplane/transport/path_tree.h"
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/problems.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
@@ -58,6 +59,11 @@ MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus&
              snapshot.config.copy_count > 1) {
     effects.push_back(fmt::format("one member remains, so with --copies={} no step commits",
                                   snapshot.config.copy_count));
+  } else if (remaining != status.members &&
+             DescribeMissingFailureDomain(snapshot.config, remaining,
+                                          status.drained | status.absent_machines)) {
+    effects.emplace_back(
+        "one rack or host remains, so no step commits unless the others are drained");
   }
   const std::set<int> experts = FindLastHostedExperts(snapshot.config, status, remaining);
   if (!experts.empty()) {

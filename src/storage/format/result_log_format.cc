@@ -45,7 +45,7 @@ void EncodeRecord(const SealRecord& record, EncodedRecord& output) {
 }
 
 void EncodeRecord(const StateRecord& record, EncodedRecord& output) {
-  EncodeFields(LogRecordType::kState, {}, output, record);
+  EncodeFields(LogRecordType::kState, {}, output, record, record.expiry);
 }
 
 void SetRecordChecksum(std::uint64_t nonce, std::uint64_t offset, EncodedRecord& record) {

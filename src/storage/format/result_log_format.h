@@ -53,7 +53,8 @@ struct Seal {
   bool operator==(const Seal&) const = default;
 };
 
-// The steps whose results the client of `rank` has received, or in which that rank has none.
+// The steps whose results the client of `rank` has received, in which that rank has none, or that
+// were released.
 struct Receipt {
   MachineId rank = 0;
   RangeSet steps;
@@ -76,13 +77,24 @@ struct SealRecord {
   HULMESH_FIELDS(copy, seal, step)
 };
 
-// The last one in the log counts.
+// The state of the decision log by which the machine has dropped its copies. A recovery of etcd can
+// lose that state.
+struct ExpiryRecord {
+  std::uint64_t decided_step_count = 0;
+  StepId first_recent_step = 0;
+  StepId first_unexpired_step = 0;
+  RangeSet released_steps;
+  HULMESH_FIELDS(decided_step_count, first_recent_step, first_unexpired_step, released_steps)
+};
+
+// The last one in the log counts. Versions up to 0.5.0 wrote no trailing field.
 struct StateRecord {
   Checkpoint checkpoint;
   CopyNumber next_copy = 1;
   RangeSet live_copies;  // Any other copy below `next_copy` was dropped.
   std::vector<Receipt> receipts;
   HULMESH_FIELDS(checkpoint, next_copy, live_copies, receipts)
+  ExpiryRecord expiry;  // Trailing.
 };
 
 // A record is a checksum (8), its type (1), its size with this header (3), and its fields.

@@ -245,11 +245,6 @@ void ClientRequestService::ReportMissingResult(Task& task,
       (task.may_be_received || task.result.step < registry_.results.forgotten_release_end)) {
     reply.status = FetchStatus::kExpired;
   }
-  // The tracker gives up a recent result if steps that a recovery has skipped had displaced it.
-  if (task.is_received && !task.is_tracked && !registry_.results.skipped_steps.IsEmpty() &&
-      registry_.results.FindRecentJob(task.result.step)) {
-    return FailFetch(task, FetchStatus::kExpired);
-  }
   FinishTask(task, reply);
 }
 

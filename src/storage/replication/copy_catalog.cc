@@ -1,7 +1,11 @@
 #include "storage/replication/copy_catalog.h"
 
+#include <utility>
+
 namespace hulmesh {
 namespace {
+
+constexpr std::size_t kMaxStoredReleaseRangeCount = 4096;  // Those of the latest steps.
 
 RangeSet::Range JoinRanges(RangeSet::Range first, RangeSet::Range second) {
   return {std::min(first.begin, second.begin), std::max(first.end, second.end)};
@@ -13,8 +17,18 @@ CopyCatalog::CopyCatalog(const Registry& registry, OutcomeFinder& outcome_finder
     : registry_(registry),
       outcome_finder_(outcome_finder),
       store_(store),
-      copies_(registry.results, store,
-              [&store](ResultId, CopyNumber number) { store.DropCopy(number); }) {}
+      copies_(registry.results, store, std::bind_front(&CopyCatalog::HandleCopyErased, this)),
+      corrupt_results_(registry.results, store, [](ResultId, std::monostate) {}) {}
+
+// The log forgets old releases, so the receipts keep them.
+void CopyCatalog::HandleCopyErased(ResultId id, CopyNumber number) {
+  store_.DropCopy(number);
+  if (const auto released = registry_.results.GetReleasedSteps().FindRange(id.step)) {
+    Receipt receipt{id.rank};
+    receipt.steps.InsertRange(*released);
+    store_.AddReceipt(receipt);
+  }
+}
 
 std::optional<CopyNumber> CopyCatalog::FindCopy(ResultId id) {
   const CopyNumber* number = copies_.Find(id);
@@ -30,10 +44,17 @@ std::optional<CopyDescription> CopyCatalog::DescribeSyncedCopy(ResultId id) cons
 
 void CopyCatalog::AddCopy(ResultId id, JobId job, CopyNumber number) {
   if (copies_.Find(id) != nullptr || copies_.IsExpired(id, job)) {
-    store_.DropCopy(number);
+    HandleCopyErased(id, number);
   } else {
     copies_.Insert(id, job, number);
+    corrupt_results_.Erase(id);
   }
+}
+
+void CopyCatalog::DropCorruptCopy(ResultId id) {
+  const JobId job = GetCopies().at(id).job;
+  if (!copies_.IsExpired(id, job)) corrupt_results_.Insert(id, job, {});
+  copies_.Erase(id);
 }
 
 void CopyCatalog::ApplyOutcome(CopyNumber number, const Outcome* outcome) {
@@ -61,22 +82,36 @@ void CopyCatalog::IdentifyCopy(CopyNumber number) {
                               });
 }
 
-RangeSet CopyCatalog::FindDecidedSkippedSteps() const {
-  RangeSet steps;
-  for (const RangeSet::Range& skipped : registry_.results.skipped_steps.GetRanges()) {
-    StepId end_step = skipped.begin;
-    if (const auto next = GetCopies().lower_bound({skipped.end}); next != GetCopies().begin()) {
-      end_step = std::max(end_step, std::prev(next)->first.step + 1);
+std::optional<ExpiredSteps> CopyCatalog::FindUnloggedExpiry() const {
+  const ResultRetention& results = registry_.results;
+  const ExpiryRecord& stored = store_.GetExpiry();
+  if (!results.skipped_steps.Contains(stored.decided_step_count)) return std::nullopt;
+  const bool is_unlogged = stored.first_recent_step > results.GetFirstRecentStep() ||
+                           stored.first_unexpired_step > results.GetFirstUnexpiredStep() ||
+                           RangeSet(results.GetReleasedSteps()).Merge(stored.released_steps);
+  if (!is_unlogged) return std::nullopt;
+  return ExpiredSteps{stored.first_recent_step, stored.first_unexpired_step, stored.released_steps};
+}
+
+void CopyCatalog::HandleRetentionChanged() {
+  if (!FindUnloggedExpiry()) {
+    const ResultRetention& results = registry_.results;
+    ExpiryRecord& stored = store_.GetExpiry();
+    stored.decided_step_count = registry_.decided_step_count;
+    stored.first_recent_step = results.GetFirstRecentStep();
+    stored.first_unexpired_step = results.GetFirstUnexpiredStep();
+    if (std::exchange(stored_update_count_, results.GetUpdateCount()) != results.GetUpdateCount()) {
+      stored.released_steps = results.GetReleasedSteps();
+      stored.released_steps.LimitRangeCount(kMaxStoredReleaseRangeCount);
     }
-    for (const auto& [rank, received_steps] : store_.GetReceipts()) {
-      for (const RangeSet::Range& received : received_steps.GetRanges()) {
-        if (received.begin >= skipped.end) break;
-        end_step = std::max(end_step, std::min(received.end, skipped.end));
-      }
-    }
-    if (end_step > skipped.begin) steps.InsertRange({skipped.begin, end_step});
   }
-  return steps;
+  copies_.HandleRetentionChanged();
+  corrupt_results_.HandleRetentionChanged();
+}
+
+void CopyCatalog::HandleReceipt(const Receipt& receipt) {
+  copies_.HandleReceipt(receipt);
+  corrupt_results_.HandleReceipt(receipt);
 }
 
 void CopyCatalog::UpdateDurablePosition() {

@@ -20,16 +20,21 @@ class CopyCatalog {
   // Takes a copy that has a commit record, and drops it if it is expired or a duplicate.
   void AddCopy(ResultId id, JobId job, CopyNumber number);
   void DropCopy(ResultId id) { copies_.Erase(id); }
+  // Requires the copy. The result stays among GetCorruptResults until it expires.
+  void DropCorruptCopy(ResultId id);
+  // Another machine may now have their last copy, of which the next epoch's tracker must know. A
+  // restart may forget them, since RepairHistory then assumes that all copies here are lost.
+  [[nodiscard]] const auto& GetCorruptResults() const { return corrupt_results_.GetEntries(); }
   // Both take a sealed copy of a decided call, and commit or drop it. `outcome` may be nullptr.
   void ApplyOutcome(CopyNumber number, const Outcome* outcome);
   void IdentifyCopy(CopyNumber number);
   [[nodiscard]] bool HasUnidentifiedCopies() const { return unidentified_count_ > 0; }
-  // Returns the steps that recoveries of the log have skipped, up to the last one of each recovery
-  // for which this machine has a copy or a receipt.
-  [[nodiscard]] RangeSet FindDecidedSkippedSteps() const;
+  // Returns what this machine knows from entries that a recovery of the log has lost, until the log
+  // has it again.
+  [[nodiscard]] std::optional<ExpiredSteps> FindUnloggedExpiry() const;
 
-  void HandleRetentionChanged() { copies_.HandleRetentionChanged(); }
-  void HandleReceipt(const Receipt& receipt) { copies_.HandleReceipt(receipt); }
+  void HandleRetentionChanged();
+  void HandleReceipt(const Receipt& receipt);
 
   // Call it before a sync starts and after one has completed. Requires that all copies of decided
   // calls have been passed to this catalog.
@@ -50,10 +55,14 @@ class CopyCatalog {
     RangeSet::Range steps;
   };
 
+  void HandleCopyErased(ResultId id, CopyNumber number);
+
   const Registry& registry_;
   OutcomeFinder& outcome_finder_;
   CopyStore& store_;
   RetainedResults<CopyNumber> copies_;
+  RetainedResults<std::monostate> corrupt_results_;
+  std::optional<std::uint64_t> stored_update_count_;  // Of the releases in the store's expiry.
   int unidentified_count_ = 0;
   SyncTicket commit_ticket_ = 0;  // Covers all commit records so far.
   std::deque<PositionMark> position_marks_;

@@ -60,7 +60,7 @@ void CopyTransfer::DiscardCorruptCopy(ResultId id) {
   if (catalog_.FindCopy(id)) {
     environment_.LogWarning(fmt::format(
         "the copy of step {} and rank {} is corrupt, and is dropped", id.step, id.rank));
-    catalog_.DropCopy(id);
+    catalog_.DropCorruptCopy(id);
   }
   peers_.SendNotice(peers_.GetTracker(id.rank), CopyMissing{id});
 }

@@ -178,7 +178,7 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   const JobId job = cluster.CreateJob();
   for (int step = 0; step < 3; ++step) cluster.CommitStep(job, {0, 2});
   ResultRetention recovered_retention = cluster.registry.results;
-  recovered_retention.skipped_steps.InsertRange({3, 5});
+  recovered_retention.skipped_steps.InsertRange({3, 100});
   cluster.Run();
   cluster.Kill(2);  // So the receipts of rank 2 lack the skipped steps.
   cluster.BeginEpoch();
@@ -187,14 +187,68 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   cluster.BeginEpoch();
   cluster.Run();
   cluster.registry.results = recovered_retention;
+  cluster.registry.decided_step_count = 100;
   cluster.RestartAll();
   EXPECT_EQ(cluster.GetCounts(), ResultCounts());
   EXPECT_EQ(cluster.GetFetchStatus(0, 1, 2), FetchStatus::kExpired);
   for (const MachineId id : {0, 1}) cluster.Wipe(id);
   cluster.RestartAll();
   EXPECT_EQ(cluster.GetFetchStatus(0, 2, 0), FetchStatus::kLost);
-  // Without a receipt of rank 0, nothing says that its steps 0 and 1 have expired.
-  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 3, 0}));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 1, 0}));
+}
+
+TEST(RepairTest, ReleaseOutlastsARecoveryThatLosesItsEntry) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
+  cluster.Run();
+  ResultRetention recovered_retention = cluster.registry.results;
+  recovered_retention.skipped_steps.InsertRange({1, 2});
+  cluster.Release(0, step);
+  cluster.Run();
+  cluster.registry.results = recovered_retention;
+  cluster.registry.decided_step_count = 2;
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+  EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kExpired);
+}
+
+TEST(RepairTest, FailedStepsThatARecoveryHasSkippedDisplaceNoResult) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const StepId step = cluster.CommitStep(job, {0});
+  cluster.Run();
+  ResultRetention recovered_retention = cluster.registry.results;
+  recovered_retention.skipped_steps.InsertRange({1, 6});
+  for (int index = 0; index < 4; ++index) cluster.Decide(cluster.GetNextCall(job), {});
+  cluster.Kill(1);
+  cluster.BeginEpoch();  // Machine 2 gets a copy and the receipts.
+  cluster.Run();
+  cluster.Start(1);
+  cluster.BeginEpoch();  // It drops that copy.
+  cluster.Run(std::chrono::seconds(5));
+  cluster.registry.results = recovered_retention;
+  cluster.registry.decided_step_count = 6;
+  for (const MachineId id : {0, 1}) cluster.Wipe(id);
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 1, 0}));
+  EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kLost);
+}
+
+TEST(RepairTest, NextTrackerLearnsOfACorruptCopyThatWasDroppedJustBeforeItsPredecessorDied) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const StepId step = cluster.CommitStep(job, {2}, false, 3000);
+  for (int index = 0; index < 5; ++index) cluster.CommitStep(job, {0});
+  cluster.Run();
+  TestStoreCluster::Machine& holder = cluster.machines[3];
+  for (int flip = 0; flip < 5; ++flip) holder.disk.CorruptFiles(1, cluster.random);
+  holder.store->HandleFetch(1, {1, step, 2});
+  while (holder.warnings.empty()) ASSERT_TRUE(cluster.RunRound());
+  cluster.Kill(2);
+  cluster.BeginEpoch();
+  cluster.Run();
+  EXPECT_EQ(cluster.GetCounts().value().lost_count, 1U);
+  EXPECT_THAT(cluster.machines[0].store->FindSoleHolders().value().ToVector(), ElementsAre(2));
 }
 
 }  // namespace

@@ -339,9 +339,17 @@ class ReplicatedResultStore final : public ResultStore {
       }
       parts.back().copies.push_back(*description);
     }
+    for (const auto& [id, entry] : catalog_.GetCorruptResults()) {
+      std::vector<Inventory>& parts = inventories[id.rank];
+      if (parts.empty() || !parts.back().lacks_copies ||
+          parts.back().copies.size() == kMaxInventoryCopyCount) {
+        parts.push_back({.receipt = {id.rank}, .lacks_copies = true});
+      }
+      parts.back().copies.push_back({id, entry.job});
+    }
     const auto count_reply = [this](EmptyReply) {
       if (--awaited_inventory_count_.value() == 0) {
-        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{catalog_.FindDecidedSkippedSteps()});
+        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{catalog_.FindUnloggedExpiry()});
       }
     };
     awaited_inventory_count_ = 1;
@@ -416,7 +424,7 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kInventoryComplete:
         return root_service_.HandleInventoryComplete(sender, Decode<InventoryComplete>(fields));
       case StorageMessageType::kRepairStart:
-        return tracker_.StartRepair(Decode<RepairStart>(fields).decided_skipped_steps);
+        return tracker_.StartRepair();
       case StorageMessageType::kCountReport:
         return root_service_.HandleCountReport(sender, Decode<CountReport>(fields));
       case StorageMessageType::kCopyMissing:
@@ -498,6 +506,11 @@ class ReplicatedResultStore final : public ResultStore {
                                store_.GetReceivedSteps(id.rank).Contains(id.step),
                                store_.MayHaveForgottenReceipt(id.rank, id.step),
                                tracker_.IsTracked(id), importer_.IsReleased(id.step)};
+    if (const std::optional<ExpiredSteps> expiry = catalog_.FindUnloggedExpiry()) {
+      reply.is_released |= expiry->released_steps.Contains(id.step) ||
+                           (id.step < expiry->first_recent_step &&
+                            (reply.is_received || id.step < expiry->first_unexpired_step));
+    }
     if (catalog_.FindCopy(id)) reply.holders.push_back(peers_.GetMachine());
     return reply;
   }

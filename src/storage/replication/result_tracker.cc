@@ -83,7 +83,7 @@ void ResultTracker::BeginEpoch() {
 }
 
 void ResultTracker::HandleInventory(MachineId sender, const Inventory& inventory) {
-  if (inventory.is_for_non_member) {
+  if (inventory.lacks_copies) {
     for (const CopyDescription& description : inventory.copies) FindOrAddResult(description);
     return;
   }
@@ -91,17 +91,20 @@ void ResultTracker::HandleInventory(MachineId sender, const Inventory& inventory
   for (const CopyDescription& description : inventory.copies) AddCopies(description, {&sender, 1});
 }
 
-void ResultTracker::StartRepair(const RangeSet& decided_skipped_steps) {
+// Only its receipt shows that a result has expired, so a rank's receipts get as many holders as a
+// result.
+void ResultTracker::StartRepair() {
   is_repair_started_ = true;
-  for (const ResultId id : std::set(lost_results_)) {
-    if (store_.GetReceivedSteps(id.rank).Contains(id.step) &&
-        registry_.results.IsDisplacedBySkippedSteps(id.step, decided_skipped_steps)) {
-      results_.Erase(id);
-    }
-  }
   for (const auto& [rank, senders] : std::exchange(inventory_senders_, {})) {
-    for (const MachineId sender : senders.ToVector()) {
-      peers_.SendNotice(sender, ReceiptNotice{{rank, store_.GetReceivedSteps(rank)}});
+    std::vector<MachineId> holders = senders.ToVector();
+    while (!policy_.IsSufficient(holders)) {
+      const std::optional<MachineId> holder =
+          policy_.SelectHolder(holders, {}, GetCandidates(rank), {MachineSet(), {}});
+      if (!holder) break;
+      holders.push_back(*holder);
+    }
+    for (const MachineId holder : holders) {
+      peers_.SendNotice(holder, ReceiptNotice{{rank, store_.GetReceivedSteps(rank)}});
     }
   }
 }
@@ -310,12 +313,16 @@ void ResultTracker::RepairResults(Time now) {
   if (retry_time_ == kNever && !postponed_repairs_.empty()) retry_time_ = now + kTransferTimeout;
 }
 
+const std::vector<MachineId>& ResultTracker::GetCandidates(MachineId rank) {
+  std::vector<MachineId>& candidates = candidates_[rank];
+  if (candidates.empty()) candidates = ListHolderCandidates(config_, rank);
+  return candidates;
+}
+
 bool ResultTracker::RequestRepair(ResultId id) {
-  std::vector<MachineId>& candidates = candidates_[id.rank];
-  if (candidates.empty()) candidates = ListHolderCandidates(config_, id.rank);
   const auto& [job, result] = results_.GetEntries().at(id);
   const std::optional<MachineId> target = policy_.SelectHolder(
-      result.holders, {}, candidates, {full_disks_, slow_disks_.GetAvoidedDisks()});
+      result.holders, {}, GetCandidates(id.rank), {full_disks_, slow_disks_.GetAvoidedDisks()});
   if (!target) {
     if (!full_disks_.IsEmpty() && !std::exchange(is_reclaiming_, true)) {
       peers_.SendRequest(peers_.GetRoot(),

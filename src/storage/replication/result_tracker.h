@@ -30,8 +30,8 @@ class ResultTracker {
   // Requires that the registry has reached the epoch.
   void BeginEpoch();
   void HandleInventory(MachineId sender, const Inventory& inventory);
-  // All inventories of the epoch have arrived. The argument is that of RepairStart.
-  void StartRepair(const RangeSet& decided_skipped_steps);
+  // All inventories of the epoch have arrived.
+  void StartRepair();
   void AddCopies(const CopyDescription& description, std::span<const MachineId> holders);
   void RemoveCopy(ResultId id, MachineId holder);
   void HandleRetentionChanged() { results_.HandleRetentionChanged(); }
@@ -71,6 +71,7 @@ class ResultTracker {
   void SearchNonMembers(Time now);
   void HandleSearchResult(const NonMemberLocator::SearchResult& search);
   void RepairResults(Time now);
+  [[nodiscard]] const std::vector<MachineId>& GetCandidates(MachineId rank);
   // Returns false if no machine can take a copy now.
   [[nodiscard]] bool RequestRepair(ResultId id);
   void HandleRepairReply(const CopyDescription& description, MachineId target,

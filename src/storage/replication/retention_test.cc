@@ -277,5 +277,43 @@ TEST(RetentionTest, ReceivedResultStaysExpiredAfterManyUnclaimedSteps) {
   EXPECT_EQ(cluster.GetFetchStatus(2, 1, 0), FetchStatus::kLost);
 }
 
+TEST(RetentionTest, ExpiredResultStaysExpiredWhileAllDisksAreReplaced) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  CommitSteps(cluster, job, 1);
+  CommitSteps(cluster, job, 5, 1);
+  for (const MachineId machine : {3, 2, 1, 0}) {
+    cluster.Wipe(machine);
+    cluster.Start(machine);
+    cluster.BeginEpoch();
+    cluster.Run();
+  }
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kExpired);
+}
+
+TEST(RetentionTest, LostResultIsNotCalledExpiredAfterManyDisjointReleases) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const StepId step = cluster.CommitStep(job, {0}, false);
+  CommitSteps(cluster, job, 3, 2);
+  for (int index = 0; index < 1100; ++index) {
+    cluster.Decide(cluster.GetNextCall(job), {});
+    cluster.Release(0, cluster.Decide(cluster.GetNextCall(job), {}));
+  }
+  for (const MachineId machine : {0, 1}) cluster.Wipe(machine);
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kLost);
+}
+
+TEST(RetentionTest, ReceivedResultIsNotCalledUnreachableAfterManyUnclaimedSteps) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  for (int index = 0; index < 3000; ++index) cluster.CommitStep(job, {0}, index % 2 == 0);
+  cluster.Run();
+  cluster.Kill(3);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kExpired);
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -1,6 +1,7 @@
 #include "storage/replication/root_storage_service.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/replication/sole_holders.h"
 
@@ -12,6 +13,8 @@ RootStorageService::RootStorageService(const ClusterConfig& config, const Regist
 
 void RootStorageService::EndEpoch() {
   inventoried_members_ = {};
+  unlogged_expiries_.clear();
+  expiry_update_count_ = 0;
   reports_.clear();
   repairing_members_ = {};
   releases_.clear();
@@ -20,12 +23,18 @@ void RootStorageService::EndEpoch() {
 
 void RootStorageService::HandleInventoryComplete(MachineId sender,
                                                  const InventoryComplete& notice) {
-  decided_skipped_steps_.Merge(notice.decided_skipped_steps);
+  if (notice.unlogged_expiry) unlogged_expiries_.push_back(*notice.unlogged_expiry);
   inventoried_members_.Insert(sender);
-  if (inventoried_members_ != peers_.GetMemberSet()) return;
-  for (const MachineId member : peers_.GetMembers()) {
-    peers_.SendNotice(member, RepairStart{decided_skipped_steps_});
+  StartRepairIfReady();
+}
+
+void RootStorageService::StartRepairIfReady() {
+  if (inventoried_members_ != peers_.GetMemberSet() || !unlogged_expiries_.empty() ||
+      registry_.results.GetUpdateCount() < expiry_update_count_) {
+    return;
   }
+  inventoried_members_ = {};
+  for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, RepairStart{});
 }
 
 void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {
@@ -59,6 +68,7 @@ void RootStorageService::HandleRegistryChanged() {
     peers_.SendReply(release.address, EmptyReply{});
     return true;
   });
+  if (expiry_update_count_ != 0) StartRepairIfReady();
 }
 
 void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
@@ -76,6 +86,17 @@ void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
     is_needed = true;
   }
   if (is_needed) entries.emplace_back(std::move(entry));
+  if (!unlogged_expiries_.empty()) {
+    ExpiredSteps merged;
+    for (const ExpiredSteps& expiry : std::exchange(unlogged_expiries_, {})) {
+      merged.first_recent_step = std::max(merged.first_recent_step, expiry.first_recent_step);
+      merged.first_unexpired_step =
+          std::max(merged.first_unexpired_step, expiry.first_unexpired_step);
+      merged.released_steps.Merge(expiry.released_steps);
+    }
+    entries.emplace_back(std::move(merged));
+    expiry_update_count_ = registry_.results.GetUpdateCount() + (is_needed ? 2 : 1);
+  }
   entries.insert(entries.end(), pins_.begin(), pins_.end());
   pins_.clear();
   ProposeRepairState(entries);

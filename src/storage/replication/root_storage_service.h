@@ -37,13 +37,16 @@ class RootStorageService {
     std::optional<std::uint64_t> update_count;  // Of ResultRetention, once its entry is applied.
   };
 
+  void StartRepairIfReady();
   void ProposeRepairState(std::vector<LogEntry>& entries) const;
 
   const ClusterConfig& config_;
   const Registry& registry_;
   StorePeers& peers_;
   MachineSet inventoried_members_;
-  RangeSet decided_skipped_steps_;
+  std::vector<ExpiredSteps> unlogged_expiries_;  // That are not proposed yet.
+  std::uint64_t expiry_update_count_ =
+      0;  // Of ResultRetention, once the proposed ones are applied.
   std::map<MachineId, CountReport> reports_;
   MachineSet repairing_members_;  // Those whose report has a `repair_count`.
   MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.

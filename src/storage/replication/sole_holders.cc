@@ -22,13 +22,12 @@ MachineSet ComputeSoleHolders(const ClusterConfig& config, const Registry& regis
 
 MachineSet FindHoldersOfUntrackedResults(const Registry& registry, const MachineSet& sole_holders) {
   const ResultRetention& results = registry.results;
-  StepId oldest_step = results.GetFirstUnexpiredStep();
-  if (const auto released = results.GetReleasedSteps().FindRange(oldest_step))
-    oldest_step = released->end;
-  if (results.IsRecent(oldest_step, /*job=*/0)) return {};
+  const std::optional<StepId> oldest_step =
+      results.FindOldestUnlistedStep(registry.decided_step_count);
+  if (!oldest_step) return {};
   MachineSet holders;
   for (const MachineId machine : sole_holders.ToVector()) {
-    if (results.WasMemberSince(machine, oldest_step)) holders.Insert(machine);
+    if (results.WasMemberSince(machine, *oldest_step)) holders.Insert(machine);
   }
   return holders;
 }

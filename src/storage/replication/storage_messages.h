@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/registry/result_retention.h"
 #include "protocol/client_messages.h"
 #include "storage/format/row_block.h"
 #include "storage/replication/direct_messages.h"
@@ -196,23 +197,22 @@ struct Inventory {
   using Reply = EmptyReply;
   Receipt receipt;
   std::vector<CopyDescription> copies;
-  bool is_for_non_member = false;  // A non-member has `copies`, and the sender has listed them.
-  HULMESH_FIELDS(receipt, copies, is_for_non_member)
+  // The sender lacks `copies`: it has listed those of a non-member, or has dropped corrupt ones.
+  bool lacks_copies = false;
+  HULMESH_FIELDS(receipt, copies, lacks_copies)
 };
 
 // To the root: all inventories of the sender are answered.
 struct InventoryComplete {
   static constexpr auto kType = StorageMessageType::kInventoryComplete;
-  // The steps that a recovery of the log has skipped, but that the sender's data shows as decided.
-  RangeSet decided_skipped_steps;
-  HULMESH_FIELDS(decided_skipped_steps)
+  std::optional<ExpiredSteps> unlogged_expiry;  // As in CopyCatalog.
+  HULMESH_FIELDS(unlogged_expiry)
 };
 
-// From the root: the inventories of all members are complete.
+// From the root: the inventories of all members are complete, and the log has their expiry.
 struct RepairStart {
   static constexpr auto kType = StorageMessageType::kRepairStart;
-  RangeSet decided_skipped_steps;  // Of all members.
-  HULMESH_FIELDS(decided_skipped_steps)
+  HULMESH_FIELDS()
 };
 
 // To the root, whenever it changes.
@@ -287,7 +287,7 @@ struct LocateRequest {
     bool is_received = false;
     bool may_be_received = false;  // The sender has forgotten the receipts of this age.
     bool is_tracked = false;       // The sender is the tracker, and counts the result as retained.
-    bool is_released = false;      // In the sender's files of format version 1.
+    bool is_released = false;      // Or expired. Only the sender's files show it.
     HULMESH_FIELDS(holders, is_received, may_be_received, is_tracked, is_released)
   };
   ResultId id;

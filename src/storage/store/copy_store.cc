@@ -7,7 +7,10 @@ namespace hulmesh {
 namespace {
 
 constexpr CopyNumber kStateOwner = 0;
-constexpr std::size_t kMaxReceiptRangeCount = 1024;
+// Of one rank. Beyond the first count, the ranges of expired steps are forgotten. The others are
+// separated by stored results, and the second count lets them fit one message.
+constexpr std::size_t kKeptReceiptRangeCount = 1024;
+constexpr std::size_t kMaxReceiptRangeCount = 32768;
 constexpr std::size_t kCompactionBatchBytes = 1 << 20;
 constexpr std::size_t kSealRecordBytes = 80;
 // Metadata shares the sync of the next copy. It gets its own after kMetadataDelay, or later if
@@ -37,7 +40,10 @@ void CopyStore::RecoverCopies() {
   StateRecord state;
   log_.Recover([&](const LogRecordView& record, const RecordLocation& location) {
     if (record.type == LogRecordType::kState) {
-      state = Decode<StateRecord>(record.fields);
+      Reader reader(record.fields);
+      state = reader.Take<StateRecord>();
+      if (!reader.GetRemainingBytes().empty())
+        state.expiry = Decode<ExpiryRecord>(reader.GetRemainingBytes());
       state_location_ = location;
     } else if (record.type == LogRecordType::kSeal) {
       const auto seal = Decode<SealRecord>(record.fields);
@@ -53,6 +59,7 @@ void CopyStore::RecoverCopies() {
   });
   next_copy_ = std::max(next_copy_, state.next_copy);
   for (Receipt& receipt : state.receipts) receipts_[receipt.rank] = std::move(receipt.steps);
+  expiry_ = std::move(state.expiry);
   if (state_location_) {
     checkpoint_ = state.checkpoint;
     log_.RetainRecord(kStateOwner, *state_location_);
@@ -231,7 +238,11 @@ bool CopyStore::MayHaveForgottenReceipt(MachineId rank, StepId step) const {
 bool CopyStore::AddReceipt(const Receipt& receipt) {
   if (receipt.steps.IsEmpty()) return false;
   RangeSet& steps = receipts_[receipt.rank];
-  steps.LimitRangeCount(kMaxReceiptRangeCount);
+  const std::vector<RangeSet::Range>& ranges = steps.GetRanges();
+  const std::size_t unexpired_count =
+      ranges.end() -
+      std::ranges::upper_bound(ranges, expiry_.first_unexpired_step, {}, &RangeSet::Range::end);
+  steps.LimitRangeCount(std::clamp(unexpired_count, kKeptReceiptRangeCount, kMaxReceiptRangeCount));
   const bool has_changed = steps.Merge(receipt.steps);
   is_state_changed_ |= has_changed;
   return has_changed;
@@ -245,6 +256,7 @@ void CopyStore::SetCheckpoint(const Checkpoint& checkpoint) {
 bool CopyStore::WriteState(AllocationWait wait) {
   StateRecord state{checkpoint_.value_or(Checkpoint()), next_copy_, live_copies_};
   for (const auto& [rank, steps] : receipts_) state.receipts.push_back({rank, steps});
+  state.expiry = expiry_;
   EncodeRecord(state, record_);
   if (!ReplaceRecord(kStateOwner, state_location_, wait)) return false;
   is_state_changed_ = HasUnwrittenCommits();

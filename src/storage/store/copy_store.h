@@ -71,6 +71,8 @@ class CopyStore {
   [[nodiscard]] bool MayHaveForgottenReceipt(MachineId rank, StepId step) const;
   // Returns true if it has added a step.
   bool AddReceipt(const Receipt& receipt);
+  // It is written with the next change of the state, such as the drop of a copy.
+  [[nodiscard]] ExpiryRecord& GetExpiry() { return expiry_; }
   [[nodiscard]] const std::optional<Checkpoint>& GetCheckpoint() const { return checkpoint_; }
   void SetCheckpoint(const Checkpoint& checkpoint);
   // Appends the receipts, the checkpoint and the drops, which otherwise Poll does.
@@ -122,6 +124,7 @@ class CopyStore {
   std::set<CopyNumber> corrupt_copies_;
   std::size_t corrupt_copy_count_ = 0;
   std::map<MachineId, RangeSet> receipts_;
+  ExpiryRecord expiry_;
   std::optional<Checkpoint> checkpoint_;
   std::optional<RecordLocation> state_location_;
   bool is_state_changed_ = false;

@@ -7,6 +7,23 @@
 #include "tools/simulator/event_text.h"
 
 namespace hulmesh {
+namespace {
+
+// Returns whether the undrained members are on one host, although the undrained machines are not.
+bool LacksSecondHost(const ClusterConfig& config, const Registry& registry) {
+  if (config.copy_count == 1 || config.host_indexes.empty()) return false;
+  const auto count_hosts = [&](const MachineSet& machines) {
+    std::set<std::uint16_t> hosts;
+    for (const MachineId machine :
+         (machines - registry.epochs.GetLatestRecord().drained).ToVector())
+      hosts.insert(config.host_indexes[machine]);
+    return hosts.size();
+  };
+  return count_hosts(registry.members) < 2 &&
+         count_hosts(config.GetInitialMachines() | registry.joined_machines) >= 2;
+}
+
+}  // namespace
 
 void LogChecker::CheckEntry(const LogEntry& entry) {
   const Registry& registry = history_.GetRegistry();
@@ -169,6 +186,8 @@ void LogChecker::CheckCommit(const Outcome& outcome) {
   Require<Error>(
       registry.members.GetCount() >= std::min({2, config.copy_count, config.GetMachineCount()}),
       "P4: step={} commits on one machine", outcome.step);
+  Require<Error>(!LacksSecondHost(config, registry), "P4: step={} commits on one host",
+                 outcome.step);
   SimulatedCallPointer first_call;
   std::uint32_t token_count = 0;
   for (const MachineId rank : ranks.ToVector()) {
@@ -335,7 +354,8 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
     case FailureCode::kNoCapacity:
       return history_.has_lacked_memory || LacksHolders(outcome);
     case FailureCode::kTooFewMachines:
-      return registry.members.GetCount() == 1;
+      return registry.members.GetCount() == 1 ||
+             LacksSecondHost(history_.GetCluster().GetConfig(), registry);
     case FailureCode::kAbandoned:
       return std::ranges::none_of(calls, [&](const SimulatedCallPointer& call) {
         const MachineSet members = history_.GetMemberBounds(call->first_epoch).certain;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "io/state_directory.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// Returns `requested` with the value of the existing cluster.json for each setting that `hulmesh
+// configure` has already set to the requested value. Links compare that file, so a change would
+// only keep this host out. Returns `requested` if etcd does not answer.
+[[nodiscard]] ClusterConfig RevertConfiguredSettings(const StateDirectory& state_directory,
+                                                     ClusterConfig requested);
+
+}  // namespace hulmesh
