@@ -88,6 +88,7 @@ struct NodeOptions {
   std::optional<std::size_t> min_overlapped_bytes;  // Replaces kMinOverlappedBytes.
   // The settings of the configuration that come from flags of this start, and not from a file.
   std::set<std::string> explicit_setting_keys;
+  std::size_t min_buffer_bytes = MemoryAdmission::kMinBufferBytes;
 };
 
 struct NodeStatus {

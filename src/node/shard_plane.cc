@@ -6,6 +6,9 @@
 namespace hulmesh {
 namespace {
 
+// A link may hold this much whatever the node's memory, since the reset of a link costs an epoch.
+constexpr std::size_t kMinHeldBytes = 1 << 20;
+
 ClusterConfig MakePlaneConfig(ClusterConfig config) {
   config.link_bytes_per_second /= std::exchange(config.data_thread_count, 1);
   return config;
@@ -23,7 +26,8 @@ ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard
       transport_(config_, machine, *this),
       router_(MakeRouter(config_, machine)),
       shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_,
-              config.data_thread_count}) {}
+              config.data_thread_count}),
+      held_frame_limit_(memory, now_, plane_count_ * kPortCount) {}
 
 void ShardPlane::ApplyInput(PlaneInput input, Time now) {
   now_ = now;
@@ -156,6 +160,14 @@ std::size_t ShardPlane::HandleOrHoldFrames(Port port, ByteView bytes) {
     // A corrupt epoch might never begin.
     Require<CorruptData>(ComputeFrameChecksum(*frame) == ReadHeader<FrameHeader>(*frame).checksum,
                          "frame of size={} fails its checksum", frame->size());
+    std::size_t& held_bytes = links_[port].held_bytes;
+    if (held_bytes >= kMinHeldBytes && !held_frame_limit_.HasSpace(held_bytes)) {
+      FailLink(port, LogLevel::kWarning,
+               fmt::format("{} bytes of frames wait for the node's thread, and fit no memory",
+                           held_bytes));
+      return bytes.size();
+    }
+    held_bytes += frame->size();
     held_frames.push_back({Bytes(frame->begin(), frame->end()), check_number});
   }
   return offset;
@@ -171,7 +183,7 @@ void ShardPlane::ReleaseHeldFrames(Port port) {
   try {
     for (; !frames.empty() && CanHandleFrame(frames.front().bytes, frames.front().check_number);
          frames.pop_front()) {
-      std::ignore = transport_.HandleLinkBytes(port, frames.front().bytes);
+      links_[port].held_bytes -= transport_.HandleLinkBytes(port, frames.front().bytes);
     }
   } catch (const CorruptData& error) {
     FailLink(port, LogLevel::kWarning, error.what());

@@ -72,6 +72,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   struct Link {
     std::uint32_t session = 0;
     std::deque<HeldFrame> held_frames;
+    std::size_t held_bytes = 0;
   };
 
   void HandleNeighborMessage(Port port, ByteView message) override;
@@ -110,6 +111,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   const std::unique_ptr<Router> router_;
   DataShard shard_;
   std::array<Link, kPortCount> links_;
+  BufferLimit held_frame_limit_;  // For each link.
   bool has_snapshot_ = false;
   bool has_new_command_ = false;  // Since the latest Poll.
   bool is_worker_paused_ = false;

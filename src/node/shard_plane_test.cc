@@ -83,7 +83,7 @@ class ShardPlaneTest : public testing::Test, public TransportListener {
                               .top_k = 1,
                               .data_thread_count = 2};
   ForwardingSnapshot snapshot_;
-  MemoryAdmission memory_{[] { return 1 << 30; }, 1};
+  MemoryAdmission memory_{[] { return 20 << 20; }, 1};
   ShardPlane plane_{config_, 1, 0, memory_, {}};
 };
 
@@ -110,6 +110,13 @@ TEST_F(ShardPlaneTest, DropsHeldFramesWithTheirSession) {
   plane_.ApplyInput(SetLinkSession{kPort, kSession + 2}, {});
   BeginEpoch(2);
   EXPECT_EQ(TakeLinkFailure(), "");
+}
+
+TEST_F(ShardPlaneTest, ResetsLinkWhoseHeldFramesExceedTheMemory) {
+  const Bytes frame = MakeFrame(2);
+  for (std::size_t size = 0; size < 20 << 20 && plane_.GetSession(kPort) != 0; size += frame.size())
+    DeliverFrame(frame);
+  EXPECT_NE(TakeLinkFailure().find("fit no memory"), std::string::npos);
 }
 
 TEST_F(ShardPlaneTest, DoesNotHoldFrameWithCorruptEpoch) {

@@ -411,8 +411,10 @@ struct ExpertReply {
   bool is_model_changing = false;
   // The worker gains nothing from batches that exceed its cache.
   bool are_calls_cheap = false;
-  HULMESH_FIELDS(request_id, failed_slots, is_model_changing, are_calls_cheap, row_nanoseconds,
-                 terms)
+  // One-call steps: the slots have failed only because the worker has no memory for them now.
+  bool lacks_memory = false;
+  HULMESH_FIELDS(request_id, failed_slots, is_model_changing, are_calls_cheap, lacks_memory,
+                 row_nanoseconds, terms)
 };
 
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the

@@ -37,6 +37,9 @@ enum class Channel : std::uint8_t {
 
 // Why a host gives no term for a slot.
 enum class UnavailableReason : std::uint8_t {
+  // These two come from any machine of the tree. The source sends the token again.
+  kRowDropped,    // A buffer had no space for the token's row.
+  kSumDropped,    // A buffer had no space for a sum of terms.
   kNoWorker,      // None is attached.
   kStarting,      // The worker is about to reconnect or has not confirmed its first load.
   kFailed,        // The worker is paused, has exited, has raised or does not hold the expert.
@@ -44,6 +47,10 @@ enum class UnavailableReason : std::uint8_t {
   kOwnerChanged,  // The worker was replaced after the job's start.
   kPastBarrier,   // Two-call mode: the host's caller already has its tokens.
 };
+
+[[nodiscard]] constexpr bool IsDrop(UnavailableReason reason) {
+  return reason <= UnavailableReason::kSumDropped;
+}
 
 [[nodiscard]] inline std::uint64_t HashModelId(const std::string& model_id) {
   return HashBytes({reinterpret_cast<const std::uint8_t*>(model_id.data()), model_id.size()});

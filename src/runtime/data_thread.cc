@@ -17,10 +17,7 @@ namespace {
 void ReservePoolMemory(const std::stop_token& stop_token, const ClusterConfig& config,
                        MachineId machine) {
   constexpr std::size_t kReservedRowCount = 2048;
-  const std::size_t node_count =
-      config.host_indexes.empty()
-          ? config.GetMachineCount()
-          : std::ranges::count(config.host_indexes, config.host_indexes[machine]);
+  const int node_count = CountHostNodes(config, machine);
   try {
     ChunkPool::ReserveMemory(
         std::min(kReservedRowCount * config.GetResultRowBytes(),

@@ -232,6 +232,7 @@ bool Exchange::HasStepInFlight() const {
 }
 
 void Exchange::Poll(bool is_serving) {
+  context_.memory.ExpireCredits(context_.now);
   SetServing(is_serving);
   ReceiveEvents();
   worker_.Poll();

@@ -21,6 +21,21 @@ class ExpertHostTest : public testing::Test, public ExchangeCluster {
     BeginEpoch(/*readmitted=*/0);
     RunUntilIdle();
   }
+  // Machine 1 keeps a request for both slots of a token, whose next attempt has only slot 0 there.
+  void MoveSlotOfRetainedRequest() {
+    StartWorkers({1, 2, 3});
+    PrepareReplica();
+    ConfirmLoad(1);
+    ApplyEntry(PlacementSwitched{});
+    StartCall(0, MakeSubmit({0, 1}));
+    ASSERT_THAT(machines[1].requests.at(0).message.slots, SizeIs(2));
+    ApplyEntry(PlacementRetired{});
+    ApplyEntry(PlacementStaged{1, 16, false, {{0, 2, {0, -1, 0, -1, 1, -1, 1}}}});
+    ApplyEntry(PlacementPrepared{2});
+    ApplyEntry(PlacementSwitched{});
+    RunNextEpoch();
+    ASSERT_THAT(machines[1].requests, SizeIs(1));
+  }
   void ExpectCancelledRequest(MachineId host) {
     RunUntilIdle();
     ASSERT_THAT(machines[host].cancellations, SizeIs(1));
@@ -42,19 +57,18 @@ TEST_F(ExpertHostTest, RunsEachSlotOnceAlthoughTheRepliesArriveInDifferentEpochs
 }
 
 TEST_F(ExpertHostTest, RetainedReplyGivesNoTermForASlotThatHasMovedToAnotherHost) {
-  StartWorkers({1, 2, 3});
-  PrepareReplica();
-  ConfirmLoad(1);
-  ApplyEntry(PlacementSwitched{});
-  StartCall(0, MakeSubmit({0, 1}));
-  ASSERT_THAT(machines[1].requests.at(0).message.slots, SizeIs(2));
-  ApplyEntry(PlacementRetired{});
-  ApplyEntry(PlacementStaged{1, 16, false, {{0, 2, {0, -1, 0, -1, 1, -1, 1}}}});
-  ApplyEntry(PlacementPrepared{2});
-  ApplyEntry(PlacementSwitched{});
-  RunNextEpoch();
-  ASSERT_THAT(machines[1].requests, SizeIs(1));
+  MoveSlotOfRetainedRequest();
   AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+}
+
+TEST_F(ExpertHostTest, FailureOfAMovedSlotExcludesNoHostOfTheOtherSlot) {
+  MoveSlotOfRetainedRequest();
+  SendReply(1, std::exchange(machines[1].requests, {}).at(0), /*failed_slots=*/2);
+  for (int count = 0; count < 3; ++count) {
+    AnswerRequests({1, 2, 3});
+    AdvanceTime(std::chrono::milliseconds(10));
+  }
   ExpectResult({0, 31});
 }
 

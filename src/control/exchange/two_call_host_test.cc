@@ -37,7 +37,7 @@ class TwoCallHostTest : public testing::Test, public ExchangeCluster, private Re
     const StepTag tag{
         .job = kJob, .start_position = registry.position, .is_two_call = 1, .epoch = epoch};
     relays_.try_emplace(epoch, config, 0, tag, context_.transport, context_.router.GetTraffic(),
-                        listener, context_.open_token_count);
+                        context_.relay_buffers, listener, context_.open_token_count);
     relays_.at(epoch).StartToken(number, 0, 0, route, Bytes(config.GetDispatchRowBytes()));
   }
   // Each request gets `terms`.

@@ -1,5 +1,7 @@
 #include "dataplane/api/memory_admission.h"
 
+#include <algorithm>
+
 #include "base/chunk_pool.h"
 
 namespace hulmesh {
@@ -8,8 +10,37 @@ namespace {
 constexpr std::uint64_t kMaxCreditBytes = 16 << 20;
 // Beside large batches, this much stays free for link queues, sums and storage buffers.
 constexpr std::uint64_t kMaxMarginBytes = 32 << 20;
+// A node has a credit for admissions, one for allocations, and one for each kind of buffer.
+constexpr std::uint64_t kCreditsPerNode = 8;
 
 }  // namespace
+
+int CountHostNodes(const ClusterConfig& config, MachineId machine) {
+  if (config.host_indexes.empty()) return config.GetMachineCount();
+  return static_cast<int>(std::ranges::count(config.host_indexes, config.host_indexes[machine]));
+}
+
+void MemoryAdmission::ExpireCredits(Time now) {
+  if (now < expiry_time_) return;
+  expiry_time_ = now + kCreditLifetime;
+  const std::lock_guard lock(mutex_);
+  admission_credit_bytes_ = allocation_credit_bytes_ = buffer_credit_bytes_ = 0;
+}
+
+std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
+  return std::min(kMaxCreditBytes, spare_bytes / kCreditsPerNode / node_count_);
+}
+
+// A buffer stays below half of what it leaves free, so the other kinds and the sources keep a part.
+std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (used_bytes < buffer_credit_bytes_) return buffer_credit_bytes_;
+  const std::uint64_t available_bytes = get_available_bytes_();
+  const std::uint64_t spare_bytes =
+      available_bytes - std::min(available_bytes, reserved_bytes_ + kMaxMarginBytes / 2);
+  buffer_credit_bytes_ = ComputeCredit(spare_bytes);
+  return std::min(used_bytes + buffer_credit_bytes_, spare_bytes / 2);
+}
 
 std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
                                                    std::uint64_t required_bytes,
@@ -33,7 +64,9 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
                                "bytes available",
                                machine_, required_bytes, purpose, available_bytes)};
   }
-  credit_bytes = std::min(kMaxCreditBytes, (available_bytes - required_bytes) / 2);
+  credit_bytes = ComputeCredit(available_bytes - required_bytes);
+  if (&credit_bytes == &admission_credit_bytes_)
+    peer_credit_bytes_ = (node_count_ - 1) * credit_bytes;
   return std::nullopt;
 }
 
@@ -61,7 +94,8 @@ std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
                                                    std::string_view purpose) {
   ReturnBytes(byte_count);
   const std::lock_guard lock(admission_.mutex_);
-  return admission_.CheckBytes(byte_count, byte_count + margin_bytes_ / 2,
+  return admission_.CheckBytes(byte_count,
+                               byte_count + margin_bytes_ / 2 + admission_.peer_credit_bytes_,
                                admission_.allocation_credit_bytes_, purpose);
 }
 

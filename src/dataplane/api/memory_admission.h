@@ -6,17 +6,36 @@
 #include <string_view>
 
 #include "protocol/outcome.h"
+#include "topology/cluster_config.h"
 
 namespace hulmesh {
+
+// Returns the number of nodes on the host of `machine`.
+[[nodiscard]] int CountHostNodes(const ClusterConfig& config, MachineId machine);
 
 // Refuses growth that would exhaust the node's memory. It asks for the available memory only when
 // the growth since the last answer has used up a credit, so small steps cost no system call. This
 // class and its reservations are thread-safe.
 class MemoryAdmission {
  public:
-  // `get_available_bytes` returns what this process can still allocate and use.
-  MemoryAdmission(std::function<std::uint64_t()> get_available_bytes, MachineId machine)
-      : get_available_bytes_(std::move(get_available_bytes)), machine_(machine) {}
+  static constexpr Duration kCreditLifetime = std::chrono::seconds(1);
+  static constexpr std::size_t kMinBufferBytes = 256 << 10;
+
+  // `get_available_bytes` returns what this process can still allocate and use. `node_count` nodes
+  // may draw on the same memory. `min_buffer_bytes` must be positive.
+  MemoryAdmission(std::function<std::uint64_t()> get_available_bytes, MachineId machine,
+                  int node_count = 1, std::size_t min_buffer_bytes = kMinBufferBytes)
+      : get_available_bytes_(std::move(get_available_bytes)),
+        machine_(machine),
+        node_count_(node_count),
+        min_buffer_bytes_(min_buffer_bytes) {}
+
+  // Ends the credits once in each kCreditLifetime. Only one thread may call it.
+  void ExpireCredits(Time now);
+  // These two are for a BufferLimit. The second returns the size up to which a buffer that now has
+  // `used_bytes` may grow.
+  [[nodiscard]] std::size_t GetMinBufferBytes() const { return min_buffer_bytes_; }
+  [[nodiscard]] std::uint64_t ComputeBufferLimit(std::uint64_t used_bytes);
 
  private:
   friend class MemoryReservation;
@@ -26,13 +45,20 @@ class MemoryAdmission {
                                                   std::uint64_t required_bytes,
                                                   std::uint64_t& credit_bytes,
                                                   std::string_view purpose);
+  // Returns by how much one kind of use may grow until the next measurement.
+  [[nodiscard]] std::uint64_t ComputeCredit(std::uint64_t spare_bytes) const;
 
   const std::function<std::uint64_t()> get_available_bytes_;
   const MachineId machine_;
+  const int node_count_;
+  const std::size_t min_buffer_bytes_;
+  Time expiry_time_{};
   std::mutex mutex_;                  // Guards the following, and the fields of all reservations.
   std::uint64_t reserved_bytes_ = 0;  // Of all reservations.
   std::uint64_t admission_credit_bytes_ = 0;
   std::uint64_t allocation_credit_bytes_ = 0;
+  std::uint64_t buffer_credit_bytes_ = 0;  // Smaller buffers need no measurement.
+  std::uint64_t peer_credit_bytes_ = 0;    // Of the other nodes, as of the latest admission.
 };
 
 // Memory that is admitted but not yet allocated, which later admissions do not count as available.

@@ -41,7 +41,7 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
   ValidateExpertReply(context_.config, reply, request->slots, /*allows_sum=*/false);
   context_.are_calls_cheap = reply.are_calls_cheap;
   const int row_count = std::popcount(request->slots);
-  if (!reply.is_model_changing)
+  if (!reply.is_model_changing && !reply.lacks_memory)
     context_.RecordComputedRows(row_count, row_count * Duration(reply.row_nanoseconds));
   AnswerRequest(*request, reply);
   DiscardClosedRequests();
@@ -49,11 +49,10 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
 }
 
 void ExpertHost::AnswerRequest(Request& request, const ExpertReply& reply) {
-  const Request answered = std::exchange(request, {});
+  const Request answered = CloseRequest(request);
   if (answered.relay != nullptr)
     return ApplyExpertReply(reply, *answered.relay, answered.handle, answered.slots);
-  answered.retained_entry->second.request.SetReply(reply.failed_slots, reply.terms,
-                                                   reply.is_model_changing);
+  answered.retained_entry->second.request.SetReply(reply);
   const bool lacks_memory =
       MemoryReservation(context_.memory).UseBytes(reply.terms.size(), "retained terms").has_value();
   if (reply.failed_slots != 0 || lacks_memory) retained_entries_.erase(answered.retained_entry);
@@ -73,6 +72,12 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   const ExpertWork new_work =
       retained_entries_.empty() ? work : SelectSlots(work, ~AttachToRetainedRequests(work), buffer);
   if (new_work.slots.empty()) return;
+  // The row may wait for space in the worker's ring, and the term for its link.
+  if (!request_limit_.HasSpace(open_slot_count_ * 2 * context_.config.GetResultRowBytes())) {
+    const SlotMask slots = GetSlotMask(new_work.slots);
+    return work.relay->AddUnavailableSlots(work.handle, slots, slots,
+                                           UnavailableReason::kRowDropped);
+  }
   return is_builtin ? RunBuiltinExperts(new_work) : SendRequest(new_work);
 }
 
@@ -110,6 +115,12 @@ SlotMask ExpertHost::AttachToRetainedRequests(const ExpertWork& work) {
 void ExpertHost::OpenRequest(const ExpertWork& work) {
   requests_.push_back(
       {work.relay, work.handle, GetSlotMask(work.slots), work.source, work.token_index});
+  open_slot_count_ += std::popcount(requests_.back().slots);
+}
+
+ExpertHost::Request ExpertHost::CloseRequest(Request& request) {
+  open_slot_count_ -= std::popcount(request.slots);
+  return std::exchange(request, {});
 }
 
 void ExpertHost::SendRequest(const ExpertWork& work) {
@@ -239,7 +250,7 @@ void ExpertHost::CancelRetainedRequests(const CallId& call) {
 ExpertHost::RetainedEntries::iterator ExpertHost::CancelRetainedRequest(
     RetainedEntries::iterator entry) {
   if (Request* request = FindRequest(entry->second.request_id)) {
-    *request = {};
+    CloseRequest(*request);
     cancelled_ids_.Insert(entry->second.request_id);
     DiscardClosedRequests();
   }
@@ -250,7 +261,7 @@ void ExpertHost::CancelRequests(const Relay& relay) {
   if (relay.GetOpenTokenCount() == 0) return;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     if (requests_[index].relay != &relay) continue;
-    requests_[index] = {};
+    CloseRequest(requests_[index]);
     cancelled_ids_.Insert(first_request_id_ + index);
   }
   DiscardClosedRequests();

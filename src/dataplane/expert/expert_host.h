@@ -88,6 +88,8 @@ class ExpertHost {
   void SendRequest(const ExpertWork& work);
   void RunBuiltinExperts(const ExpertWork& work);
   void OpenRequest(const ExpertWork& work);
+  // Returns the request as it was.
+  Request CloseRequest(Request& request);
   void AnswerRequest(Request& request, const ExpertReply& reply);
   // Returns the next entry.
   RetainedEntries::iterator CancelRetainedRequest(RetainedEntries::iterator entry);
@@ -118,6 +120,8 @@ class ExpertHost {
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;
   std::uint64_t first_request_id_;
+  std::size_t open_slot_count_ = 0;
+  BufferLimit request_limit_{context_.memory, context_.now, context_.sharing_count};
   RetainedEntries retained_entries_;
   RangeSet cancelled_ids_;         // Since the previous Poll.
   bool has_new_requests_ = false;  // The same.

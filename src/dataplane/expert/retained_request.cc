@@ -42,21 +42,28 @@ SlotMask RetainedRequest::AddAttempt(const ExpertWork& work) {
   return slots;
 }
 
-void RetainedRequest::SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing) {
+void RetainedRequest::SetReply(const ExpertReply& reply) {
   if (std::exchange(is_answered_, true)) return;
-  failed_slots_ = failed_slots;
-  is_model_changing_ = is_model_changing;
-  if (!terms.empty()) terms_ = CopyTerms(terms);
-  terms_size_ = terms.size();
-  ForwardReply(terms);
+  failed_slots_ = reply.failed_slots;
+  is_model_changing_ = reply.is_model_changing;
+  lacks_memory_ = reply.lacks_memory;
+  if (!reply.terms.empty()) terms_ = CopyTerms(reply.terms);
+  terms_size_ = reply.terms.size();
+  ForwardReply(reply.terms);
 }
 
 void RetainedRequest::ForwardReply(ByteView terms) {
   for (const auto [relay, handle, slots] : std::exchange(attempts_, {})) {
-    if (slots == slots_ || failed_slots_ != 0) {
-      ApplyExpertReply({.failed_slots = slots == slots_ ? failed_slots_ : slots,
+    if (failed_slots_ != 0 && (slots & failed_slots_) == 0) {
+      // The reply lacks these terms although their experts work. Only a worker can be asked again.
+      relay->AddUnavailableSlots(handle, slots, slots,
+                                 relay->GetTag().is_two_call == 0 ? UnavailableReason::kSumDropped
+                                                                  : UnavailableReason::kFailed);
+    } else if (slots == slots_ || failed_slots_ != 0) {
+      ApplyExpertReply({.failed_slots = slots & failed_slots_,
                         .terms = terms,
-                        .is_model_changing = is_model_changing_},
+                        .is_model_changing = is_model_changing_,
+                        .lacks_memory = lacks_memory_},
                        *relay, handle, slots);
     } else {
       relay->AddTerms(handle, slots, SelectTerms(terms, term_bytes_, slots_, slots));

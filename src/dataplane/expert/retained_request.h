@@ -23,8 +23,8 @@ class RetainedRequest {
   void AddFirstAttempt(Relay& relay, std::uint32_t handle) {
     attempts_.push_back({&relay, handle, slots_});
   }
-  // Takes the fields of an ExpertReply. Does nothing if the request is answered.
-  void SetReply(SlotMask failed_slots, ByteView terms, bool is_model_changing = false);
+  // Does nothing if the request is answered.
+  void SetReply(const ExpertReply& reply);
   // The relays of the epochs before `epoch` are about to be destroyed.
   void RemoveEarlierAttempts(Epoch epoch) {
     std::erase_if(attempts_,
@@ -47,6 +47,7 @@ class RetainedRequest {
   std::vector<Attempt> attempts_;  // Any of them may be the source's latest.
   bool is_answered_ = false;
   bool is_model_changing_ = false;
+  bool lacks_memory_ = false;
   SlotMask failed_slots_ = 0;
   std::shared_ptr<const std::uint8_t> terms_;
   std::size_t terms_size_ = 0;

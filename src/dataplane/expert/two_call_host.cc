@@ -6,7 +6,9 @@ namespace hulmesh {
 namespace {
 
 // Does nothing if it is answered.
-void FailRequest(RetainedRequest& request) { request.SetReply(request.GetSlots(), {}); }
+void FailRequest(RetainedRequest& request) {
+  request.SetReply({.failed_slots = request.GetSlots()});
+}
 
 void FailSlots(Relay& relay, std::uint32_t handle, SlotMask slots,
                UnavailableReason reason = UnavailableReason::kFailed) {
@@ -146,7 +148,7 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   ValidateExpertReply(context_.config, reply, request.GetSlots(), /*allows_sum=*/true);
   RecordComputeTime();
   memory_.ReturnBytes(GetReplyBytes(request.GetSlots()));
-  request.SetReply(reply.failed_slots, reply.terms);
+  request.SetReply({.failed_slots = reply.failed_slots, .terms = reply.terms});
 }
 
 // The caller answers the requests of all shards in one call.

@@ -48,13 +48,14 @@ void DecodeTerms(std::span<PartialSumView> sums, int hidden_size) {
 }  // namespace
 
 Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
-             Transport& transport, StepTraffic& traffic, RelayListener& listener,
-             std::size_t& total_open_token_count)
+             Transport& transport, StepTraffic& traffic, RelayBuffers& buffers,
+             RelayListener& listener, std::size_t& total_open_token_count)
     : config_(config),
       machine_(machine),
       transport_(transport),
       stream_(transport.OpenStream(tag)),
       traffic_(traffic),
+      buffers_(buffers),
       listener_(listener),
       total_open_token_count_(&total_open_token_count) {
   stream_.owner = this;
@@ -62,6 +63,7 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
 
 Relay::~Relay() {
   *total_open_token_count_ -= open_token_count_ + transit_token_count_;
+  buffers_.held_sum_bytes -= held_sum_bytes_;
   transport_.CloseStream(stream_);
 }
 
@@ -129,7 +131,7 @@ bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
     const ByteView route = record.head.subspan(sizeof(header));
     const std::optional<Port> child_port = FindTransitPort(route);
     const ReturnHandle handle(header.handle);
-    if (!child_port || !handle.CanPushPort()) return false;
+    if (!child_port || !handle.CanPushPort() || !HasQueueSpace(*child_port)) return false;
     header.handle = handle.PushPort(port).GetBits();
     SendDispatch(*child_port, header, route.subspan(kRouteNodeBytes), record.payload);
     ++transit_token_count_;
@@ -196,12 +198,12 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
 
   thread_local std::vector<SlotAssignment> local_slots;
   local_slots.clear();
+  thread_local std::vector<std::pair<Port, ByteView>> children;
+  children.clear();
   RouteReader reader(route);
-  int child_count = 0;
   while (!reader.IsAtEnd()) {
     for (unsigned ports = reader.ReadNode(local_slots); ports != 0; ports &= ports - 1) {
-      ++child_count;
-      SendDispatch(std::countr_zero(ports), header, reader.ReadSubtree(), row);
+      children.emplace_back(std::countr_zero(ports), reader.ReadSubtree());
     }
   }
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
@@ -210,23 +212,60 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
         slot.slot < config_.top_k && slot.expert >= 0 && slot.expert < config_.expert_count,
         "route has slot={} expert={}", slot.slot, slot.expert);
   }
+  const bool is_two_call = GetTag().is_two_call != 0;
+  // A host computes no terms that its queue would not take.
+  const bool has_space =
+      std::ranges::all_of(children,
+                          [&](const auto& child) { return HasQueueSpace(child.first); }) &&
+      (local_slots.empty() || is_two_call || HasQueueSpace(parent_port));
+  if (!has_space) children.clear();
+  for (const auto& [port, subtree] : children) SendDispatch(port, header, subtree, row);
   thread_local Bytes buffer;
   const ByteView plain_row =
       local_slots.empty() ? ByteView()
                           : DecodeRow(GetTag().dtype, config_.hidden_size, row.bytes, buffer);
-  const bool is_two_call = GetTag().is_two_call != 0;
   Entry& entry = entries_[handle];
   entry.slots = reader.GetSlots();
   entry.missing_slots = entry.slots;
-  entry.undelivered_count = is_two_call ? child_count + 1 : 0;
+  entry.undelivered_count = is_two_call ? children.size() + 1 : 0;
   ++open_token_count_;
   ++*total_open_token_count_;
 
-  const Delivery delivery =
-      local_slots.empty() ? Delivery{}
-                          : listener_.RunExperts({this, handle, header.source, header.token_index,
-                                                  local_slots, plain_row});
+  Delivery delivery;
+  if (!has_space) {
+    delivery.dropped_slots = entry.slots;
+    AddUnavailableSlots(handle, entry.slots, entry.slots, UnavailableReason::kRowDropped);
+  } else if (!local_slots.empty()) {
+    delivery = listener_.RunExperts(
+        {this, handle, header.source, header.token_index, local_slots, plain_row});
+  }
   if (is_two_call) AddDelivery(handle, delivery);
+}
+
+// Each link has a minimum of its own, so that a slow one cannot stop the others.
+bool Relay::HasQueueSpace(Port port) {
+  return port == kLocalPort ||
+         buffers_.queue_limit.IsBelowMinimum(transport_.GetStreamMemoryBytes(port)) ||
+         buffers_.queue_limit.HasSpace(transport_.GetStreamMemoryBytes());
+}
+
+// The sums of another step may wait for a caller that waits for this step. So each relay can hold
+// those of one token.
+bool Relay::HasSumSpace(const Entry& entry) {
+  return buffers_.sum_limit.HasSpace(buffers_.held_sum_bytes) ||
+         entry.held_sums.GetByteCount() == held_sum_bytes_;
+}
+
+void Relay::CountHeldSum(std::size_t byte_count) {
+  held_sum_bytes_ += byte_count;
+  buffers_.held_sum_bytes += byte_count;
+}
+
+void Relay::ClearSums(Entry& entry) {
+  const std::size_t byte_count = entry.held_sums.GetByteCount();
+  held_sum_bytes_ -= byte_count;
+  buffers_.held_sum_bytes -= byte_count;
+  entry.held_sums.Clear();
 }
 
 Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
@@ -241,12 +280,15 @@ void Relay::AddDelivery(std::uint32_t handle, const Delivery& delivery) {
   total.accepted_slots |= delivery.accepted_slots;
   total.failed_slots |= delivery.failed_slots;
   total.late_slots |= delivery.late_slots;
+  total.dropped_slots |= delivery.dropped_slots;
   if (--entry.undelivered_count > 0) return;
   if (entry.parent_port == kLocalPort) {
     listener_.HandleTokenDelivered(*this, entry.parent_handle, total);
   } else {
     SendToParent(entry, RecordType::kDelivered, total.accepted_slots,
-                 total.failed_slots == 0 ? HashedBytes{} : MakeHashedBytes(ViewAsBytes(total)));
+                 (total.failed_slots | total.dropped_slots) == 0
+                     ? HashedBytes{}
+                     : MakeHashedBytes(ViewAsBytes(total)));
   }
   if (entry.missing_slots == 0) entries_.Remove(handle);
 }
@@ -264,6 +306,7 @@ void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
 }
 
 std::uint8_t* Relay::AllocateTerm(std::uint32_t handle) {
+  CountHeldSum(config_.GetResultRowBytes());
   return GetEntry(handle).held_sums.AllocateSum(config_.GetResultRowBytes(), true);
 }
 
@@ -285,10 +328,18 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     entry.has_unavailable_slots = true;
     std::ranges::copy(unavailable, std::back_inserter(unavailable_slots_[handle]));
   }
-  if (entry.has_unavailable_slots) entry.held_sums.Clear();
+  if (entry.has_unavailable_slots) ClearSums(entry);
   if (entry.missing_slots != 0) {
     if (entry.has_unavailable_slots) return;
-    for (const PartialSumView& sum : sums) entry.held_sums.Add(sum);
+    if (!HasSumSpace(entry)) {
+      entry.has_unavailable_slots = true;
+      unavailable_slots_[handle].push_back({slots, machine_, UnavailableReason::kSumDropped});
+      return ClearSums(entry);
+    }
+    for (const PartialSumView& sum : sums) {
+      entry.held_sums.Add(sum);
+      CountHeldSum(sum.bytes.size());
+    }
     return;
   }
 
@@ -313,7 +364,7 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     } else {
       SendSum(entry, inputs);
     }
-    entry.held_sums.Clear();
+    ClearSums(entry);
   }
   CloseEntry(handle);
 }
@@ -344,6 +395,14 @@ void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots,
 void Relay::SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload) {
   const RecordType type = header.header.GetType();
   const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
+  if (has_sum && !HasQueueSpace(port)) {
+    const UnavailableSlots drop{header.slots, machine_, UnavailableReason::kSumDropped};
+    CombineHeader drop_header = header;
+    drop_header.header = {RecordType::kUnavailable, sizeof(header) + sizeof(drop)};
+    return transport_.SendStepRecord(stream_, port, ByteCategory::kCombine, /*priority=*/0,
+                                     {ViewAsBytes(drop_header)},
+                                     MakeHashedBytes(ViewAsBytes(drop)));
+  }
   if (has_sum) traffic_.AddCombine(header.slots, header.header.GetSize());
   transport_.SendStepRecord(stream_, port, ByteCategory::kCombine,
                             has_sum ? GetCombinePriority(header.header.GetProgress()) : 0,

@@ -5,6 +5,7 @@
 
 #include "base/cache_lines.h"
 #include "base/slab.h"
+#include "dataplane/api/buffer_limit.h"
 #include "dataplane/relay/sum_list.h"
 #include "dataplane/transport/transport.h"
 #include "protocol/client_messages.h"
@@ -35,7 +36,18 @@ struct ExpertWork {
 struct Delivery {
   SlotMask accepted_slots = 0;
   SlotMask failed_slots = 0;
-  SlotMask late_slots = 0;  // Those of `failed_slots` whose hosts have passed the barrier.
+  SlotMask late_slots = 0;     // Those of `failed_slots` whose hosts have passed the barrier.
+  SlotMask dropped_slots = 0;  // They have not reached their hosts, which have not rejected them.
+};
+
+// The limits that the relays of one shard share.
+struct RelayBuffers {
+  RelayBuffers(MemoryAdmission& memory, const Time& now, int sharing_count)
+      : queue_limit(memory, now, sharing_count), sum_limit(memory, now, sharing_count) {}
+
+  BufferLimit queue_limit;
+  BufferLimit sum_limit;
+  std::size_t held_sum_bytes = 0;
 };
 
 // No method may start a token.
@@ -59,14 +71,16 @@ class RelayListener {
 // One machine's part in the trees of the tokens that one step has sent in one epoch. It copies each
 // token to its children, and sends the exact sum of their results and its own to the parent. Rows
 // are compressed where they enter a link and decompressed where they are used. An entry's index is
-// reused only after all its answers have arrived, so no answer can reach another token. Methods
-// that take records throw CorruptData.
+// reused only after all its answers have arrived, so no answer can reach another token. A row or
+// a sum that finds its buffer full is dropped, and its slots are answered as such. Methods that
+// take records throw CorruptData.
 class Relay {
  public:
   // The references must outlive the relay. Its destruction drops its queued records.
   // `total_open_token_count` includes its open tokens.
   Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag, Transport& transport,
-        StepTraffic& traffic, RelayListener& listener, std::size_t& total_open_token_count);
+        StepTraffic& traffic, RelayBuffers& buffers, RelayListener& listener,
+        std::size_t& total_open_token_count);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay();
@@ -119,6 +133,11 @@ class Relay {
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
                        const HashedBytes& row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
+  [[nodiscard]] bool HasQueueSpace(Port port);
+  // True if `entry` may keep its sums until the others arrive.
+  [[nodiscard]] bool HasSumSpace(const Entry& entry);
+  void CountHeldSum(std::size_t byte_count);
+  void ClearSums(Entry& entry);
   void AddDelivery(std::uint32_t handle, const Delivery& delivery);
   // The spans need to stay valid only during the call.
   void AddAnswer(std::uint32_t handle, SlotMask slots,
@@ -128,6 +147,7 @@ class Relay {
   void SendSum(const Entry& entry, std::span<const PartialSumView> sums);
   void SendToParent(const Entry& entry, RecordType type, SlotMask slots,
                     const HashedBytes& payload);
+  // Replaces a sum for which the queue has no space.
   void SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload);
 
   const ClusterConfig& config_;
@@ -135,6 +155,7 @@ class Relay {
   Transport& transport_;
   StepStream& stream_;
   StepTraffic& traffic_;
+  RelayBuffers& buffers_;
   RelayListener& listener_;
   Slab<Entry> entries_;  // Indexed by handle.
   std::unordered_map<std::uint32_t, std::vector<UnavailableSlots>>
@@ -142,6 +163,7 @@ class Relay {
   std::size_t open_token_count_ = 0;     // With an entry.
   std::size_t transit_token_count_ = 0;  // Without one.
   std::size_t* total_open_token_count_;
+  std::size_t held_sum_bytes_ = 0;
 };
 
 }  // namespace hulmesh

@@ -22,8 +22,9 @@ class RelayTest : public testing::Test, public RelayListener {
  public:
   RelayTest() {
     for (TestNetwork::Machine& machine : network.machines) {
-      Relay& relay = relays.emplace_back(network.config, relays.size(), StepTag{},
-                                         *machine.transport, traffic, *this, open_token_count);
+      Relay& relay =
+          relays.emplace_back(network.config, relays.size(), StepTag{}, *machine.transport, traffic,
+                              buffers, *this, open_token_count);
       machine.streams[{}] = &relay.GetStream();
       machine.handle_step_record = [&relay](StepStream&, Port port, const ReceivedRecord& record) {
         relay.HandleRecords(port, {&record, 1});
@@ -71,6 +72,9 @@ class RelayTest : public testing::Test, public RelayListener {
   const std::vector<RouteNode> nodes{{1, 0}, {1, 1}, {1, 2}, {0, 4}};
   TestNetwork network{{5, 1, 1}};
   StepTraffic traffic;
+  const Time now{};
+  MemoryAdmission memory{[] { return 0; }, 0};
+  RelayBuffers buffers{memory, now, 1};
   std::size_t open_token_count = 0;
   std::deque<Relay> relays;
   std::array<std::uint32_t, 3> handles{};

@@ -6,7 +6,7 @@
 #include "dataplane/api/memory_admission.h"
 #include "dataplane/api/shard_environment.h"
 #include "dataplane/api/shard_events.h"
-#include "dataplane/transport/transport.h"
+#include "dataplane/relay/relay.h"
 #include "routing/replica_balancer.h"
 #include "routing/router.h"
 
@@ -26,6 +26,8 @@ struct ShardContext {
 
   std::shared_ptr<const ForwardingSnapshot> snapshot;
   ReplicaBalancer balancer{machine};
+  RelayBuffers relay_buffers{memory, now, sharing_count};
+  std::vector<CallId> woken_calls;   // Whose sources have ended or got tokens to send.
   std::size_t open_token_count = 0;  // Of the relays of the current epoch.
   // Of the other relays. Some of these tokens are never answered.
   std::size_t earlier_open_token_count = 0;

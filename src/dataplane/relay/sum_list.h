@@ -18,6 +18,9 @@ class SumList {
   // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
   void Clear() { *this = {}; }
+  [[nodiscard]] std::size_t GetByteCount() const {
+    return block_ ? GetSize() + (earlier_sums_ ? earlier_sums_->GetByteCount() : 0) : 0;
+  }
   // Starts the address translation of the latest sum, which takes longer than a cache miss.
   void PrefetchPages() const {
     if (!block_) return;

@@ -18,12 +18,13 @@ void DataShard::Apply(shard_command::InstallSnapshot command) {
   const ForwardingSnapshot& snapshot = *context_.snapshot;
   if (previous == nullptr || previous->hosts != snapshot.hosts)
     context_.balancer.SetLoads(snapshot.hosts->compute_loads);
+  may_use_old_placement_ |= previous != nullptr && previous->placement != snapshot.placement;
   CloseDecidedSteps();
   if (snapshot.is_serving && context_.earlier_open_token_count > 0) CloseAbandonedRelays();
   expert_host_.HandleSnapshotChanged(previous == nullptr ? snapshot.worker : previous->worker);
   for (const auto& [number, step] : two_call_steps_.steps) step->HandleSnapshotChanged();
   if (previous == nullptr || previous->links == snapshot.links) return;
-  for (const auto& [call, source] : active_sources_) source->HandleLinksChanged();
+  for (const auto& [call, source] : active_sources_.GetSources()) source->HandleLinksChanged();
 }
 
 // A job's calls are decided in order.
@@ -31,7 +32,7 @@ void DataShard::CloseDecidedSteps() {
   for (auto entry = steps_.begin(); entry != steps_.end();) {
     const CallId call = entry->first;
     if (context_.snapshot->IsDecided(call)) {
-      active_sources_.erase(call);
+      active_sources_.RemoveSource(call);
       entry = steps_.erase(entry);
     } else {
       entry = steps_.upper_bound({call.job, UINT64_MAX});
@@ -46,8 +47,7 @@ void DataShard::CloseEarlierCalls(const CallId& first_open_call) {
   CallIndex& index = first_open_indexes_[first_open_call.job];
   if (first_open_call.index <= index) return;
   const CallId first{first_open_call.job, std::exchange(index, first_open_call.index)};
-  active_sources_.erase(active_sources_.lower_bound(first),
-                        active_sources_.lower_bound(first_open_call));
+  active_sources_.RemoveSources(first, first_open_call);
   steps_.erase(steps_.lower_bound(first), steps_.lower_bound(first_open_call));
 }
 
@@ -86,25 +86,25 @@ void DataShard::Apply(shard_command::OpenSource command) {
   const CallId call = command.source.call;
   CloseEarlierCalls(command.tag);
   if (Step* step = FindOrOpenStep(call))
-    active_sources_[call] = &step->OpenSource(std::move(command));
+    active_sources_.AddSource(
+        call, step->OpenSource(std::move(command), active_sources_.OpenWindow(call.job)));
 }
 
 void DataShard::Apply(shard_command::CompleteSource command) {
-  const auto found = active_sources_.find(command.call);
-  if (found != active_sources_.end()) found->second->HandleAllRows();
+  if (Source* source = active_sources_.FindSource(command.call)) source->HandleAllRows();
 }
 
 void DataShard::Apply(shard_command::BeginRound command) {
-  const auto found = active_sources_.find(command.call);
-  if (found == active_sources_.end()) return;
-  StepTag tag = found->second->GetTag();
+  Source* const source = active_sources_.FindSource(command.call);
+  if (source == nullptr) return;
+  StepTag tag = source->GetTag();
   tag.epoch = command.epoch;
   Relay& relay = FindStep(command.call)->OpenRelay(tag);
-  found->second->BeginRound(relay, std::move(command));
+  source->BeginRound(relay, std::move(command));
 }
 
 void DataShard::Apply(shard_command::DropSource command) {
-  active_sources_.erase(command.call);
+  active_sources_.RemoveSource(command.call);
   if (Step* step = FindStep(command.call)) step->DropSource();
 }
 
@@ -134,7 +134,7 @@ bool DataShard::HasUrgentEvents() const {
          context_.snapshot->worker_version != reported_status_.worker_version ||
          expert_host_.GetBusyWorker() != reported_status_.busy_worker ||
          expert_host_.IsWorkerUnresponsive() != reported_status_.is_worker_unresponsive ||
-         (active_sources_.empty() &&
+         (active_sources_.GetSources().empty() &&
           context_.snapshot->placement->version != reported_status_.oldest_placement_version);
 }
 
@@ -160,7 +160,7 @@ void DataShard::TakeEvents(std::vector<ShardEvent>& events) {
   }
 }
 
-shard_event::ShardStatus DataShard::MakeStatus() const {
+shard_event::ShardStatus DataShard::MakeStatus() {
   const PlacementVersion current_version = context_.snapshot->placement->version;
   shard_event::ShardStatus status{
       .oldest_placement_version = current_version,
@@ -169,12 +169,14 @@ shard_event::ShardStatus DataShard::MakeStatus() const {
       .busy_worker = expert_host_.GetBusyWorker(),
       .is_worker_unresponsive = expert_host_.IsWorkerUnresponsive(),
       .has_step_in_flight = HasStepInFlight()};
-  for (const auto& [call, source] : active_sources_) {
+  if (!may_use_old_placement_) return status;
+  for (const auto& [call, source] : active_sources_.GetSources()) {
     const PlacementVersion version = source->GetPlacementVersion().value_or(current_version);
     if (version >= current_version) continue;
     status.oldest_placement_version = std::min(status.oldest_placement_version, version);
     status.retiring_jobs.push_back(call.job);
   }
+  may_use_old_placement_ = !status.retiring_jobs.empty();
   return status;
 }
 
@@ -191,30 +193,15 @@ void DataShard::HandleExpertCallsEnded(ConnectionId connection) {
 
 void DataShard::Poll() {
   expert_host_.Poll();
-  for (auto entry = active_sources_.begin(); entry != active_sources_.end();) {
-    entry->second->Poll();
-    entry = entry->second->IsOver() ? active_sources_.erase(entry) : std::next(entry);
-  }
+  active_sources_.Poll();
 }
 
 Time DataShard::GetNextDeadline() const {
-  Time deadline = expert_host_.GetNextDeadline();
-  for (const auto& [call, source] : active_sources_)
-    deadline = std::min(deadline, source->GetNextDeadline());
-  return deadline;
+  return std::min(expert_host_.GetNextDeadline(), active_sources_.GetNextDeadline());
 }
 
 bool DataShard::HasStepInFlight() const {
-  return !active_sources_.empty() || context_.open_token_count > 0;
-}
-
-StepProgress DataShard::GetProgress() const {
-  std::optional<StepProgress> first;
-  for (const auto& [call, source] : active_sources_) {
-    const std::optional<StepProgress> progress = source->GetProgress();
-    if (progress && (!first || progress->remaining_time < first->remaining_time)) first = progress;
-  }
-  return first.value_or(StepProgress{});
+  return !active_sources_.GetSources().empty() || context_.open_token_count > 0;
 }
 
 // The relays of the other epochs are closed, or were those of another process. A new one would take

@@ -5,6 +5,7 @@
 
 #include "dataplane/api/step_progress.h"
 #include "dataplane/shard/step.h"
+#include "dataplane/source/source_set.h"
 
 namespace hulmesh {
 
@@ -38,7 +39,7 @@ class DataShard final : private StepRecordHandler {
   // True if the shard has tokens in flight, as a source or as a relay of this epoch.
   [[nodiscard]] bool HasStepInFlight() const;
   // Returns the progress of this rank's step that is closest to its end.
-  [[nodiscard]] StepProgress GetProgress() const;
+  [[nodiscard]] StepProgress GetProgress() const { return active_sources_.GetProgress(); }
   [[nodiscard]] std::size_t GetOpenTokenCount() const {
     return context_.open_token_count + context_.earlier_open_token_count;
   }
@@ -69,13 +70,14 @@ class DataShard final : private StepRecordHandler {
   void CloseEarlierCalls(const CallId& first_open_call);
   void CloseEarlierCalls(const StepTag& tag);
   void CloseAbandonedRelays();
-  [[nodiscard]] shard_event::ShardStatus MakeStatus() const;
+  [[nodiscard]] shard_event::ShardStatus MakeStatus();
 
   ShardContext context_;
   ExpertHost expert_host_{context_};
   TwoCallSteps two_call_steps_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
-  std::map<CallId, Source*> active_sources_;       // Those that are not over.
+  SourceSet active_sources_{context_};
+  bool may_use_old_placement_ = false;             // Some of those sources.
   std::map<JobId, CallIndex> first_open_indexes_;  // Of non-durable jobs.
   shard_event::ShardStatus reported_status_;
 };

@@ -52,11 +52,11 @@ bool Step::ReportHostFailure() {
   return true;
 }
 
-Source& Step::OpenSource(shard_command::OpenSource command) {
+Source& Step::OpenSource(shard_command::OpenSource command, std::shared_ptr<SendWindow> window) {
   if (command.tag.is_two_call != 0) {
-    source_ = std::make_unique<TwoCallSource>(context_, std::move(command));
+    source_ = std::make_unique<TwoCallSource>(context_, std::move(command), std::move(window));
   } else {
-    source_ = std::make_unique<OneCallSource>(context_, std::move(command));
+    source_ = std::make_unique<OneCallSource>(context_, std::move(command), std::move(window));
   }
   if (has_passed_barrier_) source_->HandleBarrier();
   return *source_;
@@ -126,7 +126,7 @@ Relay& Step::OpenRelay(const StepTag& tag) {
   }
   RelayListener& listener = *this;
   return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport,
-                              context_.router.GetTraffic(), listener,
+                              context_.router.GetTraffic(), context_.relay_buffers, listener,
                               tag.epoch == context_.transport.GetEpoch()
                                   ? context_.open_token_count
                                   : context_.earlier_open_token_count);

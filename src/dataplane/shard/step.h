@@ -30,7 +30,7 @@ class Step final : private RelayListener {
 
   // These have the contracts of the commands.
   void SetCaller(const shard_command::SetCaller& command);
-  Source& OpenSource(shard_command::OpenSource command);
+  Source& OpenSource(shard_command::OpenSource command, std::shared_ptr<SendWindow> window);
   void DropSource();
   void PassBarrier();
   void EndEpoch();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/slab.h"
+#include "dataplane/source/send_window.h"
 #include "routing/route.h"
 
 namespace hulmesh {
@@ -20,6 +21,7 @@ class AttemptTable {
   struct Attempt {
     Epoch epoch = 0;
     TokenRoute route;  // With the client's token index.
+    std::uint32_t window_generation = 0;
   };
 
   explicit AttemptTable(std::uint32_t token_count) : tokens_(token_count) {}
@@ -28,11 +30,15 @@ class AttemptTable {
     return tokens_[token_index].stage;
   }
   void SetStage(std::uint32_t token_index, Stage stage) {
-    pending_count_ += IsPending(stage) ? 1 : 0;
-    pending_count_ -= IsPending(std::exchange(tokens_[token_index].stage, stage)) ? 1 : 0;
+    const Stage previous = std::exchange(tokens_[token_index].stage, stage);
+    counts_.pending_count += IsPending(stage) ? 1 : 0;
+    counts_.pending_count -= IsPending(previous) ? 1 : 0;
+    counts_.sent_count += stage == Stage::kSent ? 1 : 0;
+    counts_.sent_count -= previous == Stage::kSent ? 1 : 0;
   }
+  [[nodiscard]] const SendWindow::TokenCounts& GetCounts() const { return counts_; }
   // Returns the number of tokens that are kScheduled or kSent.
-  [[nodiscard]] std::size_t GetPendingCount() const { return pending_count_; }
+  [[nodiscard]] std::size_t GetPendingCount() const { return counts_.pending_count; }
   [[nodiscard]] bool IsInFlight(std::uint32_t token_index) const {
     return GetStage(token_index) >= Stage::kSent;
   }
@@ -76,7 +82,7 @@ class AttemptTable {
   }
 
   std::vector<Token> tokens_;
-  std::size_t pending_count_ = 0;
+  SendWindow::TokenCounts counts_;
   Slab<Attempt> attempts_;  // Indexed by handle.
 };
 

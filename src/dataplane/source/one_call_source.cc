@@ -3,24 +3,6 @@
 #include "dataplane/relay/route_codec.h"
 
 namespace hulmesh {
-namespace {
-
-// Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
-constexpr std::size_t kWindowBytes = 1 << 20;
-// A data thread waits for a CPU more often than a node with one thread. With a worker, the larger
-// window would overflow its rings. Measurements: journal/row-copies.md, journal/time-fast-links.md.
-constexpr std::size_t kLargeWindowBytes = 2 << 20;
-// Up to this size, nodes with a worker and one thread also get the larger window, and so fewer
-// small rounds.
-constexpr int kMaxLargeWindowMachineCount = 32;
-// A worker reads an expert's weights once for each window, so small clusters have larger ones,
-// unless its calls are cheap.
-constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
-// Half of a long step's batch is in flight only if the machines are behind the router's pace, and
-// more would only lengthen the queues. Measurements: journal/data-plane-limits.md.
-constexpr std::uint32_t kMinWindowTokenCount = 64;
-
-}  // namespace
 
 MachineSet OneCallSource::FindLoadingHosts() const {
   MachineSet hosts;
@@ -45,9 +27,11 @@ void OneCallSource::HandleTokenComplete(std::uint32_t handle,
   if (IsOfThisEpoch(attempt)) {
     for (const UnavailableSlots& answer : unavailable) {
       if (answer.reason == UnavailableReason::kOwnerChanged) return Fail(answer);
-      failed_hosts_[token_index].answers.push_back(answer);
+      if (!IsDrop(answer.reason)) failed_hosts_[token_index].answers.push_back(answer);
     }
   }
+  if (std::ranges::any_of(unavailable, IsDrop, &UnavailableSlots::reason))
+    return HandleDroppedAttempt(attempt);
   ScheduleResend(token_index);
 }
 
@@ -107,26 +91,6 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
     pinned_hosts.resize(request.expert_ids.size(), kNoMachine);
     pinned_hosts[index] = host;
   }
-}
-
-bool OneCallSource::IsWindowOpen() const {
-  const ClusterConfig& config = GetContext().config;
-  const std::size_t byte_count = GetAttempts().GetPendingCount() * config.GetResultRowBytes();
-  // The shards divide these two limits among them.
-  const std::size_t rank_byte_count = byte_count * GetContext().sharing_count;
-  const std::size_t rank_open_count = GetAttempts().GetPendingCount() * GetContext().sharing_count;
-  const bool is_builtin = config.expert_mode == ExpertMode::kBuiltin;
-  const bool has_large_window =
-      GetContext().sharing_count > 1
-          ? is_builtin
-          : !is_builtin && config.GetMachineCount() <= kMaxLargeWindowMachineCount;
-  if (byte_count >= (has_large_window ? kLargeWindowBytes : kWindowBytes) &&
-      (is_builtin || GetContext().are_calls_cheap ||
-       rank_byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
-    return false;
-  }
-  return rank_open_count < std::max<std::size_t>(kMinWindowTokenCount, GetTokenCount() / 2) ||
-         !IsLongStep();
 }
 
 void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {

@@ -10,8 +10,9 @@ namespace hulmesh {
 // finishes it. The slots of an unavailable host move to replicas.
 class OneCallSource final : public Source {
  public:
-  OneCallSource(ShardContext& context, shard_command::OpenSource command)
-      : Source(context, std::move(command)) {}
+  OneCallSource(ShardContext& context, shard_command::OpenSource command,
+                std::shared_ptr<SendWindow> window)
+      : Source(context, std::move(command), std::move(window)) {}
 
   [[nodiscard]] MachineSet FindLoadingHosts() const override;
   void HandleTokenComplete(std::uint32_t handle, std::span<const UnavailableSlots> unavailable,
@@ -27,7 +28,6 @@ class OneCallSource final : public Source {
   };
 
   void ConstrainRound(std::span<const std::uint32_t> token_indexes, BatchRequest& request) override;
-  [[nodiscard]] bool IsWindowOpen() const override;
   void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) override;
   void RetryToken(std::uint32_t token_index) override;
   void RouteHedge(std::uint32_t token_index, TokenRoute& route) override;

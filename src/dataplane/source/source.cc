@@ -13,7 +13,8 @@ constexpr std::size_t kClientBatchBytes = 8 << 10;
 
 }  // namespace
 
-Source::Source(ShardContext& context, shard_command::OpenSource command)
+Source::Source(ShardContext& context, shard_command::OpenSource command,
+               std::shared_ptr<SendWindow> window)
     : context_(context),
       id_(command.source),
       tag_(command.tag),
@@ -23,8 +24,14 @@ Source::Source(ShardContext& context, shard_command::OpenSource command)
       row_count_(command.row_count),
       is_unfinished_(batch_->GetTokenCount()),
       unfinished_count_(command.token_indexes.size()),
-      attempts_(batch_->GetTokenCount()) {
+      attempts_(batch_->GetTokenCount()),
+      window_(std::move(window)),
+      window_call_(window_->AddCall(id_.call.index)) {
   for (const std::uint32_t token_index : command.token_indexes) is_unfinished_[token_index] = true;
+}
+
+Source::~Source() {
+  if (window_) window_->RemoveCall(window_call_);
 }
 
 shard_event::SourceProgress Source::DescribeProgress() const {
@@ -37,6 +44,7 @@ shard_event::SourceProgress Source::DescribeProgress() const {
 void Source::Fail(decltype(shard_event::SourceFailed::cause) cause) {
   if (std::exchange(has_failed_, true)) return;
   context_.events.emplace_back(shard_event::SourceFailed{id_, std::move(cause)});
+  RequestPoll();
 }
 
 bool Source::IsSendingThrough(const Relay& relay) const {
@@ -47,7 +55,7 @@ bool Source::IsSendingThrough(const Relay& relay) const {
 void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   if (HasEnded()) return;
   for (const std::uint32_t token_index : ListLostTokens(command.epoch))
-    attempts_.SetStage(token_index, Stage::kIdle);
+    UpdateStage(token_index, Stage::kIdle);
   const PlacementSnapshot& placement = *context_.snapshot->placement;
   round_ =
       std::make_unique<Round>(Round{&relay, context_.now, unfinished_count_, placement.version});
@@ -80,19 +88,18 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
   ConstrainRound(round.token_indexes, request);
   round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
                                             context_.now);
+  RequestPoll();
   HandlePendingChanged();
 }
 
 void Source::EndEpoch() {
   if (round_ == nullptr) return;
-  for (const auto& [time, token_index] : round_->retries)
-    attempts_.SetStage(token_index, Stage::kIdle);
+  for (const auto& [time, token_index] : round_->retries) UpdateStage(token_index, Stage::kIdle);
   round_.reset();
 }
 
-void Source::Poll() {
-  if (IsRunning()) SendDueTokens();
-  if (!HasEnded()) return;
+void Source::Close() {
+  std::exchange(window_, nullptr)->RemoveCall(window_call_);
   if (!has_failed_) FlushClientOutput();
   client_output_ = Bytes();
   round_.reset();
@@ -104,6 +111,7 @@ void Source::HandleAllRows() {
   const bool is_outdated =
       IsAwaitingRows() && round_->placement_version != context_.snapshot->placement->version;
   row_count_ = UINT32_MAX;
+  RequestPoll();
   if (!is_outdated) return;
   Relay& relay = *round_->relay;
   shard_command::BeginRound command{id_.call, relay.GetTag().epoch, round_->backup_holders};
@@ -116,40 +124,45 @@ bool Source::IsAwaitingRows() const {
          round_->routed_count == round_->first_token_count && attempts_.GetPendingCount() == 0;
 }
 
-bool Source::CanRouteToken() const {
-  return (row_count_ == UINT32_MAX || round_->routed_count < round_->first_token_count) &&
-         IsWindowOpen();
+bool Source::HasNewTokens() const {
+  return IsRunning() && !AreTokensRouted() &&
+         (row_count_ == UINT32_MAX || round_->routed_count < round_->first_token_count);
 }
 
-void Source::SendDueTokens() {
-  Round& round = *round_;
-  thread_local TokenRoute route;
-  for (int count = 0; count < kSentTokensPerPoll && IsRunning(); ++count) {
-    if (!round.retries.empty() && context_.now >= round.retries.begin()->first) {
-      const std::uint32_t token_index = round.retries.extract(round.retries.begin()).mapped();
-      if (!IsFinished(token_index)) RetryToken(token_index);
-    } else if (CanRouteToken() && context_.now >= round.router->GetNextSendTime()) {
-      round.router->RouteNextToken(context_.now, route);
-      ++round.routed_count;
-      const std::uint32_t token_index = round.token_indexes[route.token_index];
-      if (IsFinished(token_index)) continue;
-      // The round's prices and hosts outlast a suspicion, so its router ignores the suspects.
-      if (IsBlocked(route) || ReachesSuspect(route)) {
-        ScheduleResend(token_index);
-      } else {
-        HandleRoutedToken(token_index, route);
-      }
-    } else {
-      return;
-    }
+Time Source::GetNextSendTime() const {
+  return HasNewTokens() && IsWindowOpen() ? round_->router->GetNextSendTime() : kNever;
+}
+
+// A scheduled token already counts as pending, but a fault or a drop can schedule more than fit.
+Time Source::GetNextRetryTime() const {
+  return HasRetries() && window_->IsOpen(window_call_, &SendWindow::TokenCounts::sent_count,
+                                         GetWindowTokenCount())
+             ? round_->retries.begin()->first
+             : kNever;
+}
+
+void Source::SendRetries() {
+  for (int count = 0; count < kSentTokensPerPoll && GetNextRetryTime() <= context_.now; ++count) {
+    const std::uint32_t token_index = round_->retries.extract(round_->retries.begin()).mapped();
+    if (!IsFinished(token_index)) RetryToken(token_index);
   }
 }
 
-Time Source::GetNextDeadline() const {
-  if (HasEnded()) return context_.now;
-  if (!IsRunning()) return kNever;
-  return std::min(round_->retries.empty() ? kNever : round_->retries.begin()->first,
-                  CanRouteToken() ? round_->router->GetNextSendTime() : kNever);
+void Source::SendNewTokens() {
+  thread_local TokenRoute route;
+  for (int count = 0; count < kSentTokensPerPoll && GetNextSendTime() <= context_.now; ++count) {
+    Round& round = *round_;
+    round.router->RouteNextToken(context_.now, route);
+    ++round.routed_count;
+    const std::uint32_t token_index = round.token_indexes[route.token_index];
+    if (IsFinished(token_index)) continue;
+    // The round's prices and hosts outlast a suspicion, so its router ignores the suspects.
+    if (IsBlocked(route) || ReachesSuspect(route)) {
+      ScheduleResend(token_index);
+    } else {
+      HandleRoutedToken(token_index, route);
+    }
+  }
 }
 
 std::optional<PlacementVersion> Source::GetPlacementVersion() const {
@@ -199,7 +212,8 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
     context_.environment.StoreResult(id_, result, backup_paths);
   }
   is_unfinished_[token_index] = false;
-  --unfinished_count_;
+  if (--unfinished_count_ == 0) RequestPoll();
+  window_->HandleResult();
   SetStage(token_index, Stage::kIdle);
   refused_count_ += refused_slots != 0 ? 1 : 0;
   const ByteView head =

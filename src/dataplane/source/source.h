@@ -19,7 +19,7 @@ class Source {
  public:
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;
-  virtual ~Source() = default;
+  virtual ~Source();
 
   [[nodiscard]] virtual shard_event::SourceProgress DescribeProgress() const;
   // Returns the workers that the tokens wait for to connect or to load.
@@ -28,7 +28,7 @@ class Source {
   virtual void HandleSnapshotChanged() {}
   void HandleLinksChanged();
   void HandleAllRows();
-  // Reports the first failure. The source stops in the next Poll.
+  // Reports the first failure. The source then ends.
   void Fail(decltype(shard_event::SourceFailed::cause) cause);
 
   // True if the source takes the answers for the tokens that were started on `relay`.
@@ -44,11 +44,23 @@ class Source {
   void BeginRound(Relay& relay, shard_command::BeginRound command);
   virtual void EndEpoch();
 
-  // True once it has finished or failed, and has freed its input.
-  [[nodiscard]] bool IsOver() const { return batch_ == nullptr; }
-  // Does a bounded amount of work.
-  void Poll();
-  [[nodiscard]] Time GetNextDeadline() const;
+  // The source adds its call to ShardContext::woken_calls when one of these three becomes true.
+  [[nodiscard]] bool HasEnded() const { return has_failed_ || unfinished_count_ == 0; }
+  [[nodiscard]] bool HasRetries() const { return IsRunning() && !round_->retries.empty(); }
+  [[nodiscard]] bool HasNewTokens() const;
+  // Requires HasEnded. Frees the input and leaves the window; the source is then *over*.
+  void Close();
+  // These two do a bounded amount of work, which is due at the times that the next two return.
+  void SendRetries();
+  void SendNewTokens();
+  [[nodiscard]] Time GetNextRetryTime() const;
+  [[nodiscard]] Time GetNextSendTime() const;
+  // True if the window takes no new token of the job's later calls.
+  [[nodiscard]] bool AreLaterCallsBlocked() const {
+    return !window_->HasSpaceForLaterCalls(&SendWindow::TokenCounts::pending_count,
+                                           GetWindowTokenCount());
+  }
+  [[nodiscard]] const std::shared_ptr<SendWindow>& GetWindow() const { return window_; }
   [[nodiscard]] std::optional<PlacementVersion> GetPlacementVersion() const;
   [[nodiscard]] std::optional<StepProgress> GetProgress() const;
 
@@ -56,13 +68,13 @@ class Source {
   using Attempt = AttemptTable::Attempt;
   using Stage = AttemptTable::Stage;
 
-  Source(ShardContext& context, shard_command::OpenSource command);
+  Source(ShardContext& context, shard_command::OpenSource command,
+         std::shared_ptr<SendWindow> window);
 
   // Adds the constraints of the mode to the request for a round's `token_indexes`. Its spans must
   // stay valid until EndEpoch.
   virtual void ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
                               BatchRequest& /*request*/) {}
-  [[nodiscard]] virtual bool IsWindowOpen() const { return true; }
   // Must lead to SendAttempt, ScheduleResend or FinishToken. It may take the paths of `route`.
   virtual void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) = 0;
   // Sends a token again, at the time that ScheduleResend has set.
@@ -76,7 +88,6 @@ class Source {
   [[nodiscard]] bool IsFinished(std::uint32_t token_index) const {
     return !is_unfinished_[token_index];
   }
-  [[nodiscard]] bool HasEnded() const { return has_failed_ || unfinished_count_ == 0; }
   [[nodiscard]] const AttemptTable& GetAttempts() const { return attempts_; }
   Attempt RemoveAttempt(std::uint32_t handle) { return attempts_.RemoveAttempt(handle); }
   // The backup paths and the placement of an earlier epoch may no longer exist.
@@ -89,6 +100,8 @@ class Source {
   void ScheduleResend(std::uint32_t token_index, Duration delay = {});
   // The same, for a host that is not ready yet. Doubles `delay`.
   void ScheduleRetry(std::uint32_t token_index, Duration& delay);
+  // The same, for the awaited attempt if a machine has dropped a part of it. Shrinks the window.
+  void HandleDroppedAttempt(const Attempt& attempt);
   // Requires an unfinished token, but no round.
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                    std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
@@ -125,11 +138,16 @@ class Source {
     std::multimap<Time, std::uint32_t> retries;
   };
 
-  [[nodiscard]] bool CanRouteToken() const;
+  [[nodiscard]] bool IsOver() const { return batch_ == nullptr; }
+  void RequestPoll() { context_.woken_calls.push_back(id_.call); }
+  // Like SetStage, but without HandlePendingChanged.
+  void UpdateStage(std::uint32_t token_index, Stage stage);
+  // Returns the size of the job's window while no attempts are dropped.
+  [[nodiscard]] std::size_t GetWindowTokenCount() const;
+  [[nodiscard]] bool IsWindowOpen() const;
   // True while a one-call round has only tokens left whose rows have not arrived. It then needs no
   // placement, so that a paused client delays no change of that.
   [[nodiscard]] bool IsAwaitingRows() const;
-  void SendDueTokens();
   // Returns the tokens whose latest attempt precedes `epoch` and may have lost a record.
   [[nodiscard]] std::vector<std::uint32_t> ListLostTokens(Epoch epoch) const;
   // True if the route has an unresponsive link, or a worker that it needs is unresponsive.
@@ -148,6 +166,8 @@ class Source {
   std::uint32_t unfinished_count_;
   std::uint32_t refused_count_ = 0;
   AttemptTable attempts_;
+  std::shared_ptr<SendWindow> window_;  // Until the source is over.
+  const SendWindow::Calls::iterator window_call_;
   bool has_failed_ = false;
   std::unique_ptr<Round> round_;
   // Of the first round.

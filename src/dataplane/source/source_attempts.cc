@@ -1,4 +1,5 @@
-// The methods of Source that send attempts, and replace those that are lost or blocked.
+// The methods of Source that send attempts within the window, and replace those that are lost,
+// dropped or blocked.
 #include "base/backoff.h"
 #include "dataplane/relay/route_codec.h"
 #include "dataplane/source/source.h"
@@ -6,6 +7,20 @@
 namespace hulmesh {
 namespace {
 
+// Bounds the result bytes of the tokens that one job has in flight from one shard.
+constexpr std::size_t kWindowBytes = 1 << 20;
+// A data thread waits for a CPU more often than a node with one thread. With a worker, the larger
+// window would overflow its rings. Measurements: journal/row-copies.md, journal/time-fast-links.md.
+constexpr std::size_t kLargeWindowBytes = 2 << 20;
+// Up to this size, nodes with a worker and one thread also get the larger window, and so fewer
+// small rounds.
+constexpr int kMaxLargeWindowMachineCount = 32;
+// A worker reads an expert's weights once for each window, so small clusters have larger ones,
+// unless its calls are cheap.
+constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
+// Half of a long step's batch is in flight only if the machines are behind the router's pace, and
+// more would only lengthen the queues. Measurements: journal/data-plane-limits.md.
+constexpr std::uint32_t kMinWindowTokenCount = 64;
 // A step is long if its links need several round trips of a token.
 constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
@@ -20,15 +35,50 @@ bool Source::IsLongStep() const {
          kLongStepDuration + kLongStepLatencyCount * context_.config.link_latency;
 }
 
+std::size_t Source::GetWindowTokenCount() const {
+  const ClusterConfig& config = context_.config;
+  const bool is_builtin = config.expert_mode == ExpertMode::kBuiltin;
+  const bool has_large_window =
+      context_.sharing_count > 1
+          ? is_builtin
+          : !is_builtin && config.GetMachineCount() <= kMaxLargeWindowMachineCount;
+  std::size_t byte_count = has_large_window ? kLargeWindowBytes : kWindowBytes;
+  if (!is_builtin && !context_.are_calls_cheap) {
+    byte_count = std::max(
+        byte_count, kWorkerClusterWindowBytes / config.GetMachineCount() / context_.sharing_count);
+  }
+  return (byte_count - 1) / config.GetResultRowBytes() + 1;
+}
+
+bool Source::IsWindowOpen() const {
+  return window_->IsOpen(window_call_, &SendWindow::TokenCounts::pending_count,
+                         GetWindowTokenCount()) &&
+         (tag_.is_two_call != 0 ||
+          attempts_.GetPendingCount() * context_.sharing_count <
+              std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
+          !IsLongStep());
+}
+
+void Source::UpdateStage(std::uint32_t token_index, Stage stage) {
+  attempts_.SetStage(token_index, stage);
+  if (window_) window_->SetCounts(window_call_, attempts_.GetCounts());
+}
+
 void Source::SetStage(std::uint32_t token_index, Stage stage) {
   const bool had_pending_tokens = attempts_.GetPendingCount() > 0;
-  attempts_.SetStage(token_index, stage);
+  UpdateStage(token_index, stage);
   if (had_pending_tokens != (attempts_.GetPendingCount() > 0)) HandlePendingChanged();
 }
 
 void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
   SetStage(token_index, IsRunning() ? Stage::kScheduled : Stage::kIdle);
-  if (IsRunning()) round_->retries.emplace(context_.now + delay, token_index);
+  if (!IsRunning()) return;
+  if (round_->retries.empty()) RequestPoll();
+  round_->retries.emplace(context_.now + delay, token_index);
+}
+
+void Source::HandleDroppedAttempt(const Attempt& attempt) {
+  ScheduleResend(attempt.route.token_index, window_->HandleDrop(attempt.window_generation));
 }
 
 // Waits for a host that reads the next entries of the log, or loads its experts.
@@ -52,7 +102,8 @@ void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
   }
   const std::uint32_t handle =
       attempts_.AddAttempt({round_->relay->GetTag().epoch,
-                            {token_index, 0, route.nodes, std::move(route.backup_paths)}});
+                            {token_index, 0, route.nodes, std::move(route.backup_paths)},
+                            window_->GetGeneration()});
   SetStage(token_index, Stage::kSent);
   thread_local Bytes encoded_route;
   EncodeRoute(route.nodes, GetExpertIds(token_index), batch_->GetWeights(token_index),

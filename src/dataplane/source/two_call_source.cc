@@ -47,7 +47,15 @@ void TwoCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const PartialSumView> sums) {
   if (!GetAttempts().IsAwaited(handle)) return;
   const Attempt& attempt = GetAttempts().GetAttempt(handle);
-  SlotMask& slots = tokens_[attempt.route.token_index].unavailable_slots;
+  Token& token = tokens_[attempt.route.token_index];
+  if (std::ranges::any_of(unavailable, IsDrop, &UnavailableSlots::reason)) {
+    token.is_answered |= has_passed_barrier_ &&
+                         std::ranges::none_of(unavailable, [](const UnavailableSlots& answer) {
+                           return answer.reason == UnavailableReason::kRowDropped;
+                         });
+    return HandleDroppedAttempt(attempt);
+  }
+  SlotMask& slots = token.unavailable_slots;
   for (const UnavailableSlots& answer : unavailable) slots |= answer.slots;
   if (unavailable.empty() || has_passed_barrier_)
     FinishToken(attempt.route.token_index, slots, sums, GetBackupPaths(attempt));
@@ -59,6 +67,8 @@ void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& d
   Token& token = tokens_[token_index];
   if (IsOfThisEpoch(attempt)) --token.undelivered_count;
   if (!GetAttempts().IsAwaited(handle)) return;
+  if (delivery.dropped_slots != 0) return HandleDroppedAttempt(attempt);
+  if (token.is_answered) return;
   if (has_passed_barrier_) return SetStage(token_index, Stage::kDelivered);
   if (delivery.late_slots != 0 && !was_delivered_) {
     // The token stays unfinished, since its experts have not failed.

@@ -15,8 +15,9 @@ namespace hulmesh {
 // token and have accepted a slot of it that has moved away.
 class TwoCallSource final : public Source {
  public:
-  TwoCallSource(ShardContext& context, shard_command::OpenSource command)
-      : Source(context, std::move(command)), tokens_(GetTokenCount()) {}
+  TwoCallSource(ShardContext& context, shard_command::OpenSource command,
+                std::shared_ptr<SendWindow> window)
+      : Source(context, std::move(command), std::move(window)), tokens_(GetTokenCount()) {}
 
   [[nodiscard]] shard_event::SourceProgress DescribeProgress() const override;
   [[nodiscard]] MachineSet FindLoadingHosts() const override;
@@ -33,6 +34,9 @@ class TwoCallSource final : public Source {
     // Of its attempts in this epoch, including those that are replaced.
     std::uint32_t undelivered_count = 0;
     bool has_older_attempt = false;  // One of those, when the latest attempt was sent.
+    // After the barrier, all its hosts have answered, but a sum was dropped. Its attempts now wait
+    // for no caller, and stay in the window until their results arrive.
+    bool is_answered = false;
   };
 
   struct Rejection {

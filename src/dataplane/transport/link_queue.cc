@@ -36,6 +36,7 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
   for (const ByteView part : head) bucket.bytes.Append(part, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
+  if (bucket.stream != nullptr) stream_memory_bytes_ += size;
 }
 
 RecordAttributes LinkQueue::GetFrontAttributes() const {
@@ -79,6 +80,7 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
   } while (size < budget_bytes && !bucket.entries.IsEmpty());
   bucket.bytes.Take(size, output);
   byte_count_ -= size;
+  if (bucket.stream != nullptr) stream_memory_bytes_ -= size;
   const PriorityKey& key = bucket.key;
   if (key.traffic_class == TrafficClass::kStep) {
     run.wakes_receiver |= turns_.IsOvertaking();
@@ -98,7 +100,11 @@ void LinkQueue::Clear() {
 }
 
 void LinkQueue::RemoveStream(const StepStream& stream) {
-  for (std::size_t index = order_.size(); index-- > 0;) {
+  const JobId job = stream.tag.job;
+  const CallIndex call_index = stream.tag.index;
+  const std::size_t first = FindBucket({TrafficClass::kStep, job, true, call_index});
+  for (std::size_t index = FindBucket({TrafficClass::kStep, job, true, call_index + 1});
+       index-- > first;) {
     if (order_[index]->stream == &stream) RemoveBucket(index);
   }
 }
@@ -161,6 +167,7 @@ LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   Bucket& bucket = AllocateBucket();
   bucket.key = key;
   bucket.stream = stream;
+  if (stream != nullptr) stream_memory_bytes_ += ByteQueue::kChunkBytes;
   order_.insert(order_.begin() + static_cast<std::ptrdiff_t>(index), &bucket);
   return bucket;
 }
@@ -177,9 +184,10 @@ LinkQueue::Bucket& LinkQueue::AllocateBucket() {
 
 void LinkQueue::RemoveBucket(std::size_t index) {
   Bucket& bucket = *order_[index];
-  for (; !bucket.entries.IsEmpty(); bucket.entries.Pop()) {
-    byte_count_ -= bucket.entries.GetFront().size;
-  }
+  std::size_t size = 0;
+  for (; !bucket.entries.IsEmpty(); bucket.entries.Pop()) size += bucket.entries.GetFront().size;
+  byte_count_ -= size;
+  if (bucket.stream != nullptr) stream_memory_bytes_ -= size + ByteQueue::kChunkBytes;
   bucket.bytes.Clear();
   order_.erase(order_.begin() + static_cast<std::ptrdiff_t>(index));
   const auto has_same_job = [&](std::size_t other) {  // Index -1 wraps.

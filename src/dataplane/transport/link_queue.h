@@ -90,6 +90,8 @@ class LinkQueue {
 
   [[nodiscard]] bool IsEmpty() const { return order_.empty(); }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
+  // Returns the memory of the dispatch and combine records, with their partly filled chunks.
+  [[nodiscard]] std::size_t GetStreamMemoryBytes() const { return stream_memory_bytes_; }
 
   void Clear();
   void RemoveStream(const StepStream& stream);
@@ -136,6 +138,7 @@ class LinkQueue {
 
   std::vector<Bucket*> order_;  // The buckets in use, by ascending key.
   std::size_t byte_count_ = 0;
+  std::size_t stream_memory_bytes_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
   JobTurns turns_{kTurnBytes, kBurstBytes};  // Has the jobs with buckets of TrafficClass::kStep.

@@ -104,6 +104,16 @@ class Transport {
     links_[port].queue.SetCacheBypass(bypasses_cache);
   }
 
+  // These two return the memory of the queued dispatch and combine records.
+  [[nodiscard]] std::size_t GetStreamMemoryBytes(Port port) const {
+    return links_[port].queue.GetStreamMemoryBytes();
+  }
+  [[nodiscard]] std::size_t GetStreamMemoryBytes() const {
+    std::size_t byte_count = 0;
+    for (const Link& link : links_) byte_count += link.queue.GetStreamMemoryBytes();
+    return byte_count;
+  }
+
   // True if one of the latest kLargeStepRecordCount step records was urgent.
   [[nodiscard]] bool HasUrgentTraffic() const {
     return records_since_urgent_count_ < kLargeStepRecordCount;

@@ -140,7 +140,12 @@ class RandomRun {
 RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 3>> shape,
                               std::ostream* trace) {
   Scheduler scheduler(seed, trace);
-  const RandomSetup setup = DrawSetup(scheduler, shape);
+  RandomSetup setup = DrawSetup(scheduler, shape);
+  if (seed % 4 == 3) {
+    // The batches fit, but each buffer takes only one record, so machines drop most attempts.
+    setup.options.available_memory_bytes = 16 << 20;
+    setup.options.min_buffer_bytes = 1;
+  }
   RandomRunResult result{.setup = setup.Describe()};
   scheduler.Trace("seed {}: {}", seed, result.setup);
   RandomRun run(scheduler, setup);

@@ -31,6 +31,9 @@ struct SimulationOptions {
   std::optional<std::size_t> min_overlapped_bytes;
   std::size_t rows_message_bytes = 64 << 10;  // Of a client. A message has at least one row.
   Duration max_rows_delay{};                  // Before each further message of a batch.
+  std::uint64_t available_memory_bytes = std::uint64_t{64} << 30U;  // Whatever a node has in use.
+  std::size_t min_buffer_bytes = MemoryAdmission::kMinBufferBytes;
+  std::size_t max_queue_bytes = SIZE_MAX;  // A longer queue of a connection stops its process.
 };
 
 // A moment in the work of one machine at which a fault can be injected.

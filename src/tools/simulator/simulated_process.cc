@@ -12,7 +12,6 @@ namespace {
 
 // Lets virtual time advance while a node has ready work.
 constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
-constexpr std::uint64_t kAvailableMemoryBytes = std::uint64_t{64} << 30U;
 constexpr Duration kSlowSyncDelay = std::chrono::milliseconds(1200);
 
 // Passes `unconsumed` followed by `bytes` to `consume`, and returns what that leaves.
@@ -54,7 +53,8 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
              .log_limits = cluster.GetOptions().log_limits,
              .max_inline_batch_bytes = cluster.GetOptions().max_inline_batch_bytes,
-             .min_overlapped_bytes = cluster.GetOptions().min_overlapped_bytes},
+             .min_overlapped_bytes = cluster.GetOptions().min_overlapped_bytes,
+             .min_buffer_bytes = cluster.GetOptions().min_buffer_bytes},
             *this, disk, scheduler_.GetTime()) {
   for (int index = 0; index < cluster.GetConfig().GetPlaneCount(); ++index) {
     planes_.emplace_back(cluster.GetConfig(), machine, index, node_, scheduler_,
@@ -227,7 +227,9 @@ void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {
 }
 
 std::uint64_t SimulatedProcess::GetAvailableMemory() {
-  return cluster_.machines_without_memory.Contains(machine_) ? 0 : kAvailableMemoryBytes;
+  return cluster_.machines_without_memory.Contains(machine_)
+             ? 0
+             : cluster_.GetOptions().available_memory_bytes;
 }
 
 Duration SimulatedProcess::GetWallClockTime() { return scheduler_.GetTime(); }
@@ -303,7 +305,11 @@ std::optional<int> SimulatedProcess::FindSendingConnection(Port port) {
   const int count = static_cast<int>(1 + planes_.size());
   for (int offset = 0; offset < count; ++offset) {
     const int connection = (links_[port].next_connection + offset) % count;
-    if (GetEndpoint(connection).GetQueuedBytes(port) > 0) return connection;
+    const std::size_t queued_bytes = GetEndpoint(connection).GetQueuedBytes(port);
+    Require<Error>(queued_bytes <= cluster_.GetOptions().max_queue_bytes,
+                   "machine={} port={} has queued_bytes={}; max_queue_bytes={}", machine_, port,
+                   queued_bytes, cluster_.GetOptions().max_queue_bytes);
+    if (queued_bytes > 0) return connection;
   }
   return std::nullopt;
 }

@@ -54,6 +54,21 @@ TEST(WorkloadRunTest, RebalancerShortensStepsAndEndsRefusalsOfDeadHostWithinThre
             0.9 * Simulate(scenario).back().metrics.links_per_token);
 }
 
+TEST(WorkloadRunTest, BoundsQueuesBehindSlowLinkWithoutSpareMemory) {
+  Scenario scenario = MakeScenario(64, 3, {});
+  scenario.config.policy = Policy::kStaticTree;
+  scenario.config.copy_count = 1;
+  const LinkId link = Simulate(scenario).front().metrics.busiest_link;
+  scenario.faults.push_back(
+      {.moment = FaultMoment::kDispatch,
+       .fault = {.kind = FaultKind::kSlowLink, .machine = GetSender(link), .port = GetPort(link)}});
+  SimulationOptions options{.min_buffer_bytes = 64 << 10, .max_queue_bytes = 64 << 10};
+  EXPECT_THROW(Simulate(scenario, options), Error);
+  options.available_memory_bytes = 16 << 20;
+  for (const StepRecord& record : Simulate(scenario, options))
+    EXPECT_EQ(record.results, TokenCounts{.verified_count = record.token_count});
+}
+
 TEST(WorkloadRunTest, StaticTreesStallOnSlowLink) {
   Scenario scenario = MakeScenario(16, 1, {});
   scenario.config.policy = Policy::kStaticTree;
