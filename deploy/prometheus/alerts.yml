@@ -15,13 +15,17 @@ groups:
         annotations:
           summary: "`hulmesh status` on {{ $labels.instance }} lists {{ $labels.kind }}."
       - alert: HulmeshStepsFail
-        expr: increase(hulmesh_failed_steps_total[5m]) > 0
+        expr: >
+          increase(hulmesh_failed_steps_total[5m])
+          + increase(hulmesh_non_durable_failed_steps_total[5m]) > 0
         labels:
           severity: warning
         annotations:
           summary: Steps have failed in the last 5 minutes.
       - alert: HulmeshTokensRefused
-        expr: increase(hulmesh_refused_tokens_total[5m]) > 0
+        expr: >
+          increase(hulmesh_refused_tokens_total[5m])
+          + increase(hulmesh_non_durable_refused_tokens_total[5m]) > 0
         labels:
           severity: warning
         annotations:

@@ -17,8 +17,8 @@ double ComputeMeanTokenCount(const ClusterStatus& status) {
     step_count += step.is_committed ? 1 : 0;
   }
   if (step_count == 0) {
-    token_count = static_cast<double>(status.non_durable_steps.token_count);
-    step_count = static_cast<double>(status.non_durable_steps.step_count);
+    token_count = static_cast<double>(status.non_durable_steps.totals.token_count);
+    step_count = static_cast<double>(status.non_durable_steps.totals.step_count);
   }
   return token_count / std::max(1.0, step_count);
 }

@@ -35,7 +35,8 @@ class LayerPlanner {
       if (!state.serving_hosts.Contains(machine)) limits_[machine] = kUnlimitedSlotCount;
     }
     for (const JobStatus& job : state.status.jobs) {
-      host_groups_.push_back(state.GetTwoCallRanks(job) & state.status.members);
+      host_groups_.push_back(state.GetTwoCallRanks(job) &
+                             (state.status.members - state.status.failing_hosts));
       group_names_.push_back(fmt::format("the ranks of two-call job {},", job.job));
     }
     for (const HostGroup& model : state.model_groups) {
@@ -131,7 +132,7 @@ std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained)
   }
   groups.insert(groups.end(), model_groups.begin(), model_groups.end());
   for (HostGroup& group : groups) {
-    group.serving_hosts = group.serving_hosts & (status.members - drained);
+    group.serving_hosts = group.serving_hosts & (status.members - drained - status.failing_hosts);
     if (IsIncompleteModel(group)) group.needs_all_experts = false;
   }
   return groups;
@@ -142,7 +143,8 @@ std::vector<HostGroup> PlacementState::ListDegradedGroups() const {
   std::vector<HostGroup> groups = model_groups;
   MachineSet worker_machines = usable_machines;
   for (const JobStatus& job : status.jobs) {
-    if (!job.two_call_ranks.IsEmpty()) groups.push_back({job.world, job.two_call_ranks});
+    if (!job.two_call_ranks.IsEmpty())
+      groups.push_back({job.world, job.two_call_ranks - status.failing_hosts});
     // A job's first call may be a dispatch, whose ranks need no worker.
     if (!job.two_call_ranks.IsEmpty() || (job.next_index == 0 && job.lost_ranks != job.world))
       worker_machines = worker_machines - (job.world - assigned_machines);

@@ -76,6 +76,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     exchange_.HandleConnectionClosed(connection);
     return sessions.HandleLeave(connection);
   }
+  if (message.type == ModelState::kType)
+    return sessions.HandleMessage(connection, Decode<ModelState>(message.body));
   const CallTracker::Caller caller = sessions.GetCaller(connection);
   CallTracker& calls = jobs_.GetCalls();
   NonDurableCalls& non_durable_calls = jobs_.GetNonDurableCalls();
@@ -105,6 +107,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return shards_.HandleExpertReply(connection, body);
     case ExpertsLoaded::kType:
       return exchange_.HandleExpertsLoaded(connection, Decode<ExpertsLoaded>(body));
+    case ExpertState::kType:
+      return sessions.HandleMessage(connection, Decode<ExpertState>(body));
     case ExpertCallsEnded::kType:
       return shards_.HandleExpertCallsEnded(connection);
     case ResultsReceived::kType:

@@ -1,5 +1,6 @@
 #include "node/components.h"
 
+#include "control/plane/expert_hosts.h"
 #include "control/plane/suspects.h"
 
 namespace hulmesh {
@@ -35,6 +36,7 @@ void HandleStepSummary(NodeComponents& node, const StepSummary& summary) {
     RecordDemand(node, {.layer = static_cast<std::uint16_t>(layer),
                         .totals{count, summary.has_refusals ? 1U : 0U}});
   }
+  if (summary.outcomes.failed_step_count > 0) RecordDemand(node, {.failure = Failure{}});
 }
 
 ControlMessageType GetControlMessageType(ByteView message) {
@@ -128,8 +130,10 @@ void ControlAdapter::HandleEpochBegin() {
   node_.demand_collector.HandleEpochBegin();
   node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
+  if (node_.transport.GetAdmissionEpoch() == state.record.epoch)
+    node_.exchange.SetAdmissionPosition(state.record.base.position + 1);
   node_.router->BeginEpoch(state.view, position);
-  node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
+  node_.exchange.SetHosts(MakeHostSnapshot(state));
   node_.exchange.SetLinks(MakeLinkSnapshot(state));
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
@@ -140,7 +144,7 @@ void ControlAdapter::HandleViewChanged() {
   const ClusterState& state = node_.state;
   node_.router->SetView(state.view);
   if (node_.shards.HasPlanes()) node_.shards.BroadcastInput(plane_input::SetView{state.view});
-  node_.exchange.SetHosts({state.absent_workers, state.busy_workers, state.compute_loads});
+  node_.exchange.SetHosts(MakeHostSnapshot(state));
   node_.exchange.SetLinks(MakeLinkSnapshot(state));
   node_.store->AvoidHolders(FindDelayedMachines(state));
 }
@@ -169,6 +173,8 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
   return {.has_available_worker = exchange.IsWorkerAvailable(),
           .has_busy_worker = exchange.IsWorkerBusy(),
           .has_unresponsive_worker = exchange.IsWorkerUnresponsive(),
+          .has_failing_experts =
+              exchange.IsWorkerFailing() || node_.jobs.GetSessions().HasClientWithoutModel(),
           .durable_position = node_.store->GetDurablePosition(),
           .are_experts_loaded = load_state.is_loaded,
           .load_error = std::move(load_state.error),
@@ -242,8 +248,8 @@ void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
 std::vector<HostGroup> RebalancerAdapter::ListTwoCallRanks() const {
   std::vector<HostGroup> groups;
   for (const Job& job : node_.state.registry.jobs.GetJobs()) {
-    MachineSet ranks = node_.state.registry.jobs.GetTwoCallRanks(job);
-    if (!ranks.IsEmpty()) groups.push_back({job.GetWorld(), std::move(ranks)});
+    const MachineSet ranks = node_.state.registry.jobs.GetTwoCallRanks(job);
+    if (!ranks.IsEmpty()) groups.push_back({job.GetWorld(), ranks - node_.state.failing_hosts});
   }
   return groups;
 }

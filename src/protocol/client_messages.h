@@ -53,6 +53,8 @@ enum class ClientMessageType : std::uint8_t {
   kExpertCallsEnded,
   kCallsRetired,
   kSettingsRequest,
+  kModelState,
+  kExpertState,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -183,6 +185,21 @@ struct Heartbeat {
   HULMESH_FIELDS()
 };
 
+// Follows each update of the client's weights, and the Hello of a client that has no model. It is
+// valid before the Welcome.
+struct ModelState {
+  static constexpr auto kType = ClientMessageType::kModelState;
+  bool has_model = true;  // False while the latest update has thrown.
+  HULMESH_FIELDS(has_model)
+};
+
+// Follows each batch of a worker that is failing, and its first successful one afterwards.
+struct ExpertState {
+  static constexpr auto kType = ClientMessageType::kExpertState;
+  bool is_failing = false;  // Every expert call of this rank's latest few batches has thrown.
+  HULMESH_FIELDS(is_failing)
+};
+
 // Opens this rank's part of a call; TokenRows follow. Indexes ascend on a connection, and a call is
 // never sent twice to a rank, not even after a reconnection. The node answers with a ResultRow per
 // token that is not padding, in any order, a Sealed per epoch, and at last the OutcomeNotice, which
@@ -299,14 +316,16 @@ struct CallEnded {
   std::optional<Failure> failure;
   // For the calls after the caller has noticed the failure, if they must accept other workers.
   LogPosition min_start_position = 0;
-  HULMESH_FIELDS(call, failure, min_start_position)
+  NonDurableTotals totals;  // Without a failure: this rank's tokens and time, and no step count.
+  HULMESH_FIELDS(call, failure, min_start_position, totals)
 };
 
 // To any node: the client needs no call of its non-durable job before this one any more.
 struct CallsRetired {
   static constexpr auto kType = ClientMessageType::kCallsRetired;
   CallId first_open_call;
-  HULMESH_FIELDS(first_open_call)
+  NonDurableTotals outcomes;  // Of the calls that no earlier message has counted.
+  HULMESH_FIELDS(first_open_call, outcomes)
 };
 
 // The call is certain to fail, but gets its step number only after the job's earlier calls.
@@ -389,7 +408,7 @@ struct ExpertBatchEnd {
 struct RequestsCancelled {
   static constexpr auto kType = ClientMessageType::kRequestsCancelled;
   RangeSet request_ids;
-  bool needs_reply = false;  // The worker is overdue. Answered with an ExpertCallsEnded.
+  bool needs_reply = false;  // The worker may be blocked. Answered with an ExpertCallsEnded.
   HULMESH_FIELDS(request_ids, needs_reply)
 };
 

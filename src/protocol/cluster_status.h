@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/types.h"
 #include "protocol/step_time_histogram.h"
 #include "protocol/step_timing.h"
+#include "topology/host_group.h"
 #include "topology/live_settings.h"
 
 namespace hulmesh {
@@ -67,13 +69,37 @@ struct StepStatus {
   HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds, timing)
 };
 
-// The steps of non-durable jobs that the root has heard of since its process started.
-struct NonDurableSteps {
+// Sums over steps of non-durable jobs. All but `failed_step_count` are over the completed ones.
+struct NonDurableTotals {
   std::uint64_t step_count = 0;
+  std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
+  std::uint64_t refused_token_count = 0;
   std::uint64_t total_microseconds = 0;
+  HULMESH_FIELDS(step_count, failed_step_count, token_count, refused_token_count,
+                 total_microseconds)
+  bool operator==(const NonDurableTotals&) const = default;
+
+  void Add(const NonDurableTotals& other) {
+    step_count += other.step_count;
+    failed_step_count += other.failed_step_count;
+    token_count += other.token_count;
+    refused_token_count += other.refused_token_count;
+    total_microseconds += other.total_microseconds;
+  }
+  void RaiseTo(const NonDurableTotals& other) {
+    step_count = std::max(step_count, other.step_count);
+    failed_step_count = std::max(failed_step_count, other.failed_step_count);
+    token_count = std::max(token_count, other.token_count);
+    refused_token_count = std::max(refused_token_count, other.refused_token_count);
+    total_microseconds = std::max(total_microseconds, other.total_microseconds);
+  }
+};
+
+struct NonDurableSteps {
+  NonDurableTotals totals;    // Since all nodes were last stopped at once.
   StepTiming recent_slowest;  // Of the latest StepSummary that has a step.
-  HULMESH_FIELDS(step_count, token_count, total_microseconds, recent_slowest)
+  HULMESH_FIELDS(totals, recent_slowest)
 };
 
 struct JobStatus {
@@ -89,8 +115,10 @@ struct JobStatus {
   // The connected ranks, if the job has made a two-call step: only they can compute its experts.
   MachineSet two_call_ranks;
   std::string model_id;  // That of the first client that names one.
+  bool has_started = false;
+  MachineSet late_workers;  // Those that have not answered requests of a call that is stuck.
   HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks,
-                 pending_seconds, awaited, two_call_ranks, model_id)
+                 pending_seconds, awaited, two_call_ranks, model_id, has_started, late_workers)
 };
 
 // Counts of results, each of one rank in one step. They are those of the current epoch.
@@ -147,7 +175,9 @@ struct ClusterStatus {
   std::uint32_t placement_version = 0;
   std::optional<ResultCounts> result_counts;  // Empty until all members have counted.
   MachineSet available_workers;
-  MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
+  MachineSet absent_workers;  // Members whose worker does not serve; if it is gone, only those with
+                              // experts.
+  MachineSet failing_hosts;   // Their worker keeps raising, or a client has no model.
   MachineSet slow_workers;    // They limit the steps, and take much longer per row than the others.
   MachineSet slow_machines;   // A lack of CPU time limits all of their links.
   MachineSet slow_disks;      // Machines whose disks have recently delayed a step.
@@ -170,9 +200,9 @@ struct ClusterStatus {
   // Since the latest read for which etcd had a quorum. Each query makes the root repeat the read.
   // Empty unless the status is from a root that has not resigned.
   std::optional<double> etcd_answer_age_seconds;
-  // If the workers have several models: the available ones of each required model with all experts,
-  // and an empty set if a running job's model has none left.
-  std::vector<MachineSet> model_hosts;
+  // If the workers have several models: a group for each required one, and an empty one if a
+  // running job's model has no worker left.
+  std::vector<HostGroup> model_groups;
   std::uint64_t skipped_step_count =
       0;  // The part of `decided_step_count` that recoveries skipped.
   // The absent machines that may have the last copy of a result that `result_counts` omits. Has no
@@ -183,14 +213,15 @@ struct ClusterStatus {
   MachineSet absent_machines;  // The deferred machines that have never been members.
   SettingOverrides setting_overrides;
   std::uint64_t load_step_count = 0;  // The `decided_step_count` when the loads were collected.
+  std::string storage_error;  // Says why no durable step can store its copies; else empty.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
                  token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
                  layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
-                 etcd_answer_age_seconds, model_hosts, skipped_step_count, sole_holders,
-                 placement_wait, non_durable_steps, absent_machines, setting_overrides,
-                 load_step_count)
+                 etcd_answer_age_seconds, model_groups, failing_hosts, storage_error,
+                 skipped_step_count, sole_holders, placement_wait, non_durable_steps,
+                 absent_machines, setting_overrides, load_step_count)
 };
 
 }  // namespace hulmesh

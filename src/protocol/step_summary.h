@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/cluster_status.h"
 #include "protocol/outcome.h"
 
 namespace hulmesh {
 
 // What machines learn about non-durable steps in place of their outcomes. A summary may be lost or
-// late, so it only steers placements and timeouts, and frees memory early.
+// late, so it only steers placements and timeouts, frees memory early, and feeds the status.
 struct StepSummary {
   std::uint64_t step_count = 0;
   std::uint64_t exchange_microseconds = 0;        // Their sum, each averaged over its ranks.
@@ -17,8 +18,10 @@ struct StepSummary {
   bool has_model_mismatch = false;
   std::vector<CallId> first_open_calls;  // At most one for each job.
   StepTiming slowest;                    // Has no backup and no report.
+  NonDurableTotals outcomes;  // As their clients have decided them. The fields above count ranks.
+  NonDurableTotals totals;    // From the root: the sum of all `outcomes` so far.
   HULMESH_FIELDS(step_count, exchange_microseconds, layer_token_counts, has_refusals,
-                 has_model_mismatch, first_open_calls, slowest)
+                 has_model_mismatch, first_open_calls, slowest, outcomes, totals)
 
   void Merge(const StepSummary& other) {
     step_count += other.step_count;
@@ -29,6 +32,7 @@ struct StepSummary {
     has_model_mismatch |= other.has_model_mismatch;
     for (const CallId& call : other.first_open_calls) AddFirstOpenCall(call);
     AddTiming(other.slowest);
+    outcomes.Add(other.outcomes);
   }
   void AddTiming(StepTiming timing) {
     if (timing.total > slowest.total) std::swap(timing, slowest);

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import re
 import signal
 import threading
 import time
@@ -233,12 +232,8 @@ def test_timeout_names_the_worker_whose_expert_hangs(cluster):
         cluster.connect([3], expert_fn=wait_in_expert),
     ):
         try:
-            with pytest.raises((hulmesh.StepFailed, hulmesh.OutcomeUnknown)) as error:
+            with pytest.raises(hulmesh.StepFailed, match=r"workers?\b[^[]*\[3\]"):
                 client.exchange(make_batches(client, 20), timeout=4)
-            message = str(error.value)
-            if error.type is hulmesh.OutcomeUnknown:  # etcd has recorded the failure late.
-                message = client.get_outcome(error.value, timeout=60).failure_reason
-            assert re.search(r"workers?\b[^[]*\[3\]", message)
         finally:
             is_released.set()
 

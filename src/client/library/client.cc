@@ -162,9 +162,11 @@ std::shared_ptr<const std::vector<ReceivedTokens>> DispatchHandle::ShareReceived
   core_->FinishStep(step_, &ClientCall::is_dispatched);
   const std::lock_guard lock(step_->dispatch_mutex);
   if (step_->received) return step_->received;
+  // No update begins while this step is open. Without a model, all ranks refuse their tokens.
+  const bool has_model = core_->GetWorkerCalls().GetModelGate().HasModel();
   const std::vector<bool> is_dispatched = core_->GetDriver().Inspect([&](const ClientSession&) {
     std::vector<bool> flags;
-    for (const CallRank& rank : step_->ranks) flags.push_back(rank.is_dispatched);
+    for (const CallRank& rank : step_->ranks) flags.push_back(has_model && rank.is_dispatched);
     return flags;
   });
   internal::CollectRequests(core_->GetGroup(), core_->GetConnections(), *step_, is_dispatched);

@@ -405,6 +405,7 @@ void ClientCore::ChangeModel(const std::string& model_id,
   const auto end_change = [&](bool is_changed) {
     gate.Open();
     GetDriver().Update([&](ClientSession& session, Time) {
+      session.SetHasModel(gate.HasModel());
       session.EndModelChange(is_changed ? model_id : session.GetModelId());
     });
   };

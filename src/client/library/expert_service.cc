@@ -13,6 +13,8 @@ constexpr std::size_t kMaxBatchBytes = 64 << 20;
 constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kMaxSkipCount = 2;  // Without it, jobs that stay at one layer could starve others.
+// After this many consecutive batches without an output, the worker does not count as a host.
+constexpr int kMaxFailedBatchCount = 3;
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 
@@ -133,6 +135,17 @@ void ExpertService::SendDueReports(std::unique_lock<std::mutex>& lock) {
                                                 EncodeClientMessage(ExpertCallsEnded{}));
     lock.lock();
   }
+}
+
+void ExpertService::ReportFailures(Rank& rank, const Workspace& workspace) {
+  const bool has_failed =
+      std::ranges::all_of(workspace.slot_outputs, [](const auto* row) { return row == nullptr; });
+  const int previous_count =
+      std::exchange(rank.failed_batch_count,
+                    has_failed ? std::min(rank.failed_batch_count + 1, kMaxFailedBatchCount) : 0);
+  if (std::max(previous_count, rank.failed_batch_count) < kMaxFailedBatchCount) return;
+  workspace.connection->SendReplies(workspace.generation,
+                                    EncodeClientMessage(ExpertState{has_failed}));
 }
 
 bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,
@@ -281,6 +294,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     if (workspace.expert_count > 0) {
       policy_.RecordBatch(workspace.expert_count, slot_count, duration);
       policy_.RecordBytes(get_byte_count(), duration);
+      ReportFailures(rank, workspace);
     }
     mean_batch_time_ +=
         (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;

@@ -64,6 +64,7 @@ class ExpertService {
     RemainingSlots remaining_slots;  // After the latest requests.
     RangeSet cancelled_ids;
     std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
+    int failed_batch_count = 0;              // Of the latest ones, in which every call has thrown.
     bool is_awaited = false;                 // A thread waits for more of its requests.
   };
 
@@ -93,6 +94,8 @@ class ExpertService {
   // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
   [[nodiscard]] bool IsCancelled(Workspace& workspace);
   static void DropCancelledRequests(Rank& rank);
+  // Sends an ExpertState if one is due. The mutex keeps those of a rank in order.
+  static void ReportFailures(Rank& rank, const Workspace& workspace);
   // Releases `lock` while it sends.
   void SendDueReports(std::unique_lock<std::mutex>& lock);
   // Starts the calls that wait behind one that was expected to be fast.

@@ -33,6 +33,11 @@ void ModelGate::EndScope(int& scope_count) {
   if (--scope_count == 0 && is_closed_) has_changed_.notify_all();
 }
 
+bool ModelGate::HasModel() {
+  const std::lock_guard lock(mutex_);
+  return model_hash_.has_value();
+}
+
 bool ModelGate::Close(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   is_closed_ = true;
@@ -40,11 +45,13 @@ bool ModelGate::Close(TimePoint deadline) {
                                  [&] { return expert_scope_count_ + load_scope_count_ == 0; });
 }
 
-// Nothing reads `model_hash_` while the gate is closed and has no scope.
 void ModelGate::Update(std::uint64_t model_hash, const std::function<void()>& update_weights) {
+  std::unique_lock lock(mutex_);
   if (update_weights) {
     model_hash_.reset();
+    lock.unlock();
     update_weights();
+    lock.lock();
   }
   model_hash_ = model_hash;
 }

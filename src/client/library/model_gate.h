@@ -48,6 +48,9 @@ class ModelGate {
 
   explicit ModelGate(std::uint64_t model_hash) : model_hash_(model_hash) {}
 
+  // False during an update, and after one that has thrown.
+  [[nodiscard]] bool HasModel();
+
   // One thread at a time calls the next three. This one admits no further scope, and returns
   // whether the existing ones have ended by `deadline`. Experts are served until the loads have.
   bool Close(TimePoint deadline);

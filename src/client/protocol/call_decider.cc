@@ -9,6 +9,9 @@ void CallDecider::HandleCallEnded(ClientCall& call, std::size_t rank_index, Call
   call.SetRankState(rank_index, CallRank::State::kOrphaned);
   if (!message.failure) {
     call.ranks[rank_index].is_verified = true;
+    call.totals_.token_count += message.totals.token_count;
+    call.totals_.refused_token_count += message.totals.refused_token_count;
+    call.totals_.RaiseTo(message.totals);
   } else if (message.failure->code != FailureCode::kAbandoned && !call.own_failure_) {
     call.own_failure_ = std::move(message.failure);
     call.min_start_position_ = message.min_start_position;

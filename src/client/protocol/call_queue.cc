@@ -199,6 +199,8 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
   if (!options_.is_durable) {
     if (call->outcome) {  // These calls are decided, and so retired, in order.
       first_open_call_ = {call->outcome->call.job, call->outcome->call.index + 1};
+      if (!call->error) unsent_outcomes_.Add(call->totals_);
+      ++(call->error ? unsent_outcomes_.failed_step_count : unsent_outcomes_.step_count);
       receipt_time_ = std::min(receipt_time_, now + kReceiptDelay);
     }
   } else if (!call->error) {
@@ -218,8 +220,11 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
 void CallQueue::SendReceipts() {
   if (std::exchange(receipt_time_, kNever) == kNever) return;
   const std::optional<CallId> first_open_call = std::exchange(first_open_call_, std::nullopt);
-  if (const auto rank_index = first_open_call ? ranks_.FindServingRank() : std::nullopt)
-    host_.SendMessage(*rank_index, EncodeClientMessage(CallsRetired{first_open_call.value()}));
+  if (const auto rank_index = first_open_call ? ranks_.FindServingRank() : std::nullopt) {
+    host_.SendMessage(*rank_index,
+                      EncodeClientMessage(CallsRetired{first_open_call.value(),
+                                                       std::exchange(unsent_outcomes_, {})}));
+  }
   for (std::size_t index = 0; index < receipts_.size(); ++index) {
     Bytes messages = std::exchange(receipts_[index], {});
     if (!messages.empty() && ranks_.IsWelcomed(index))

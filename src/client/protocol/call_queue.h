@@ -76,6 +76,7 @@ class CallQueue {
   CallPointer latest_failed_call_;
   std::vector<Bytes> receipts_;            // Per rank.
   std::optional<CallId> first_open_call_;  // The receipt of a non-durable job.
+  NonDurableTotals unsent_outcomes_;
   Time receipt_time_ = kNever;
 };
 

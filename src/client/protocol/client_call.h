@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster_status.h"
 #include "protocol/outcome.h"
 
 namespace hulmesh {
@@ -156,6 +157,7 @@ class ClientCall {
   // Of a non-durable call.
   std::uint16_t open_call_count_ = 0;   // As in the Submit of all ranks.
   std::optional<Failure> own_failure_;  // The first that a node or the client has found.
+  NonDurableTotals totals_;             // Of the ranks that have finished, with the longest time.
   LogPosition min_start_position_ = 0;  // From the CallEnded with that failure.
 };
 

@@ -103,6 +103,8 @@ class ClientSession {
   [[nodiscard]] bool CanChangeModel() const;
   // Another id than the present one requires CanChangeModel. The later calls run with `model_id`.
   void EndModelChange(std::string model_id);
+  // Follows each update of the weights. A client whose update has thrown has no model.
+  void SetHasModel(bool has_model) { ranks_.SetModelState({has_model}); }
   [[nodiscard]] const std::string& GetModelId() const { return options_.client.model_id; }
   // Whether the root has recorded the present model id, and whether the client's nodes know that.
   [[nodiscard]] bool IsModelIdRecorded() const { return ranks_.IsDescriptionRecorded(); }

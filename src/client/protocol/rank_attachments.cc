@@ -77,6 +77,14 @@ void RankAttachments::Connect(std::size_t rank_index) {
   host_.SendMessage(rank_index,
                     EncodeClientMessage(Hello{kProtocolVersion, cluster_, options_.group,
                                               options_.client, options_.has_client_experts}));
+  if (!model_state_.has_model) host_.SendMessage(rank_index, EncodeClientMessage(model_state_));
+}
+
+void RankAttachments::SetModelState(const ModelState& state) {
+  model_state_ = state;
+  for (std::size_t index = 0; index < ranks_.size(); ++index) {
+    if (ranks_[index].state != State::kClosed) host_.SendMessage(index, EncodeClientMessage(state));
+  }
 }
 
 void RankAttachments::HandleWelcome(std::size_t rank_index, const Welcome& welcome, Time now) {

@@ -39,6 +39,8 @@ class RankAttachments {
   void Detach(std::size_t rank_index);
   // Has the next Attach, which has the client's present description, cover all ranks.
   void DetachAll();
+  // Tells the nodes of all present and later connections.
+  void SetModelState(const ModelState& state);
   // Closes all connections permanently.
   void Reject(const std::string& reason);
 
@@ -125,6 +127,7 @@ class RankAttachments {
   Time repeat_time_ = kNever;
   Time welcome_time_{};  // Of the latest one.
   Time confirmation_deadline_ = kNever;
+  ModelState model_state_;
   bool is_connected_ = false;
   bool is_stopped_ = false;
   std::string last_error_;

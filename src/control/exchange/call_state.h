@@ -22,6 +22,12 @@ struct SourceState {
   bool operator==(const SourceState&) const = default;
 };
 
+// What a client has said about its experts, in ModelState and ExpertState.
+struct WorkerHealth {
+  bool has_model = true;
+  bool is_failing = false;
+};
+
 // The worker's progress with registry.placements.GetRequiredExperts.
 struct ExpertLoadState {
   bool is_loaded = true;  // Also if there is no worker, or the change does not need it.

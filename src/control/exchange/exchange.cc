@@ -71,7 +71,11 @@ void Exchange::RecordWorkerTime(Duration time) {
 void Exchange::HandleOutcome(const Outcome& outcome) {
   compute_meter_.RecordStep(std::chrono::microseconds(outcome.timing.exchange));
   if (outcome.failure && outcome.failure->code == FailureCode::kTimeout)
-    context_.shards.BroadcastCommand(shard_command::HandleTimeout{outcome.call});
+    HandleTimeout(outcome.call);
+}
+
+void Exchange::HandleTimeout(const CallId& call) {
+  context_.shards.BroadcastCommand(shard_command::HandleTimeout{call});
 }
 
 void Exchange::HandleStepSummary(const StepSummary& summary) {
@@ -196,8 +200,12 @@ void Exchange::SetWorker(ConnectionId connection) {
 }
 
 void Exchange::SetWorkerPaused(bool is_paused) {
-  if (is_paused == snapshot_.worker.is_paused) return;
   worker_.SetWorkerPaused(is_paused);
+  PublishWorkerChange();
+}
+
+void Exchange::SetWorkerHealth(const WorkerHealth& health) {
+  worker_.SetWorkerHealth(health);
   PublishWorkerChange();
 }
 
@@ -211,7 +219,7 @@ bool Exchange::IsWorkerUnresponsive() const {
 }
 
 ExpertLoadState Exchange::GetLoadState() const {
-  return worker_.GetLoadState(snapshot_.hosts->avoided_hosts);
+  return worker_.GetLoadState(snapshot_.hosts->avoided_hosts | snapshot_.hosts->failing_hosts);
 }
 
 PlacementVersion Exchange::GetOldestPlacementVersion() const {
@@ -272,6 +280,7 @@ void Exchange::HandleEvent(std::size_t /*shard_index*/, shard_event::CallInspect
   shard_event::CallInspected& total = found->second.result;
   total.wait.has_open_requests |= event.wait.has_open_requests;
   total.wait.loading_hosts = total.wait.loading_hosts | event.wait.loading_hosts;
+  total.wait.awaited_hosts = total.wait.awaited_hosts | event.wait.awaited_hosts;
   for (int port = 0; port < kPortCount; ++port) {
     total.telemetry.links[port].step_bytes += event.telemetry.links[port].step_bytes;
     total.telemetry.links[port].peak_queue_bytes += event.telemetry.links[port].peak_queue_bytes;

@@ -26,6 +26,8 @@ class Exchange {
   void EndEpoch();
   // Follows EndEpoch before any token. Stops the expert work for all machines but `sources`.
   void BeginEpoch(const MachineSet& sources);
+  // The epoch at this position has added this machine to the members.
+  void SetAdmissionPosition(LogPosition position) { snapshot_.admission_position = position; }
   void SetHosts(HostSnapshot hosts);
   void SetLinks(LinkSnapshot links);
   // Return this machine's load as measured, and as it should be published.
@@ -35,6 +37,8 @@ class Exchange {
   // The worker has been busy for the `time` that ends now. Overlapping times count once.
   void RecordWorkerTime(Duration time);
   void HandleOutcome(const Outcome& outcome);
+  // The worker counts as blocked if it has requests of `call`.
+  void HandleTimeout(const CallId& call);
   void HandleStepSummary(const StepSummary& summary);
   // Closes the decided calls, follows the placement, and moves the slots of two-call steps off lost
   // ranks. GetSourceState never shows a delivery from before such a loss.
@@ -80,12 +84,15 @@ class Exchange {
   void SetWorker(ConnectionId connection);
   // The open requests of a paused worker are answered as unavailable.
   void SetWorkerPaused(bool is_paused);
+  void SetWorkerHealth(const WorkerHealth& health);
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
-  // True with built-in experts, or if a worker is set, holds its experts, is not paused, and is not
-  // in an expert call for which a step has timed out.
+  // The one definition of a host that serves. True with built-in experts, or if a worker is set,
+  // holds its experts and its model, and is neither paused, nor blocked, nor failing.
   [[nodiscard]] bool IsWorkerAvailable() const { return worker_.IsWorkerAvailable(); }
-  // True if the worker is not available, but still gets tokens: it computes or loads.
+  // True if the worker is not available, but still gets tokens: it computes, loads or raises.
   [[nodiscard]] bool IsWorkerBusy() const { return worker_.IsWorkerBusy(); }
+  // True if the worker is not available only because its expert calls raise.
+  [[nodiscard]] bool IsWorkerFailing() const { return worker_.IsWorkerFailing(); }
   [[nodiscard]] bool IsWorkerUnresponsive() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that a shard may still send a token on.

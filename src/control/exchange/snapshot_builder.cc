@@ -35,8 +35,10 @@ void UpdateSnapshot(const Registry& registry, MachineId machine, ForwardingSnaps
 
   std::vector<JobSnapshot> jobs;
   jobs.reserve(registry.jobs.GetJobs().size());
-  for (const Job& job : registry.jobs.GetJobs())
+  for (const Job& job : registry.jobs.GetJobs()) {
     jobs.push_back(MakeJobSnapshot(job, machine, snapshot.FindJob(job.id)));
+    jobs.back().first_start_position = registry.jobs.GetFirstStartPosition(job.id);
+  }
   snapshot.jobs = std::move(jobs);
   snapshot.next_job_id = registry.jobs.GetNextJobId();
 

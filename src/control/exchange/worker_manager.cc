@@ -3,8 +3,8 @@
 namespace hulmesh {
 namespace {
 
-// A change of the placement waits this long for a paused worker that must load an expert.
-constexpr auto kPausedLoadTimeout = std::chrono::seconds(10);
+// A change of the placement waits this long for a paused, blocked or failing worker that it needs.
+constexpr auto kFaultyWorkerTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -26,7 +26,9 @@ void WorkerManager::SetWorker(ConnectionId connection) {
 }
 
 void WorkerManager::DetachWorker() {
-  pause_time_ = kNever;
+  is_paused_ = false;
+  health_ = {};
+  fault_time_ = kNever;
   if (worker_) detached_worker_ = std::exchange(worker_, std::nullopt);
 }
 
@@ -36,7 +38,8 @@ WorkerManager::Worker* WorkerManager::FindWorker(ConnectionId connection) {
 }
 
 void WorkerManager::SetWorkerPaused(bool is_paused) {
-  pause_time_ = is_paused ? std::min(pause_time_, context_.now) : kNever;
+  is_paused_ = is_paused;
+  UpdateFaultTime();
 }
 
 void WorkerManager::HandleConnectionClosed(ConnectionId connection) {
@@ -60,37 +63,56 @@ void WorkerManager::HandleExpertsLoaded(ConnectionId connection, const ExpertsLo
   if (Worker* worker = FindWorker(connection)) worker->loader.HandleReply(reply);
 }
 
+bool WorkerManager::IsBlocked() const {
+  return worker_ && std::ranges::count(context_.shards.GetStatuses(), worker_->connection,
+                                       &shard_event::ShardStatus::busy_worker) > 0;
+}
+
+bool WorkerManager::CanAnswer() const {
+  return worker_ && !IsPaused() && worker_->loader.HoldsCurrentExperts() && !IsBlocked();
+}
+
+const char* WorkerManager::DescribeFault() const {
+  if (is_paused_) return "silent";
+  if (!health_.has_model) return "without a model";
+  if (IsBlocked()) return "blocked in an expert call";
+  return health_.is_failing ? "raising in each expert call" : nullptr;
+}
+
+void WorkerManager::UpdateFaultTime() {
+  fault_time_ = DescribeFault() == nullptr ? kNever : std::min(fault_time_, context_.now);
+}
+
 bool WorkerManager::IsWorkerAvailable() const {
-  if (context_.config.expert_mode == ExpertMode::kBuiltin) return true;
-  return worker_ && !IsPaused() && worker_->loader.HoldsCurrentExperts() &&
-         std::ranges::count(context_.shards.GetStatuses(), worker_->connection,
-                            &shard_event::ShardStatus::busy_worker) == 0;
+  return context_.config.expert_mode == ExpertMode::kBuiltin ||
+         (CanAnswer() && !health_.is_failing);
 }
 
 bool WorkerManager::IsWorkerBusy() const { return worker_ && !IsPaused() && !IsWorkerAvailable(); }
 
-ExpertLoadState WorkerManager::GetLoadState(const MachineSet& avoided_hosts) const {
+ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts) const {
   // The root must know that the worker is gone when it decides on the Switch.
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
   if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
-  if (IsLastPreparedHost(avoided_hosts)) {
+  if (IsLastPreparedHost(absent_hosts)) {
     state.is_loaded = false;
   } else if (!worker_->loader.GainsExperts()) {
     return {};
   }
-  if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)
-    state.error = fmt::format("it has been silent for {} s", kPausedLoadTimeout.count());
+  if (const char* fault = DescribeFault();
+      fault != nullptr && !state.is_loaded && fault_time_ <= context_.now - kFaultyWorkerTimeout)
+    state.error = fmt::format("it has been {} for {} s", fault, kFaultyWorkerTimeout.count());
   return state;
 }
 
-bool WorkerManager::IsLastPreparedHost(const MachineSet& avoided_hosts) const {
+bool WorkerManager::IsLastPreparedHost(const MachineSet& absent_hosts) const {
   const PlacementTable& table = context_.registry.placements;
   const Placement& current = *table.GetCurrent().placement;
   const Placement& prepared = *table.FindPrepared()->placement;
   const auto is_serving = [&](MachineId host) {
     return host != context_.machine && context_.registry.members.Contains(host) &&
-           !avoided_hosts.Contains(host);
+           !absent_hosts.Contains(host);
   };
   const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, context_.machine,
                                                context_.config.GetMachineCount());
@@ -144,6 +166,7 @@ bool WorkerManager::HasPendingLoad() const {
 }
 
 void WorkerManager::Poll() {
+  UpdateFaultTime();
   if (!worker_ || !HasPendingLoad()) return;
   context_.send_to_client(worker_->connection, EncodeClientMessage(worker_->loader.TakeRequest()));
 }

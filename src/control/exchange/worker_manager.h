@@ -17,12 +17,15 @@ class WorkerManager {
   // These have the contracts of the Exchange methods.
   void SetWorker(ConnectionId connection);
   void SetWorkerPaused(bool is_paused);
+  void SetWorkerHealth(const WorkerHealth& health) { health_ = health; }
   void HandleConnectionClosed(ConnectionId connection);
   void HandleRegistryChanged();
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
   [[nodiscard]] bool IsWorkerAvailable() const;
   [[nodiscard]] bool IsWorkerBusy() const;
-  [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& avoided_hosts) const;
+  [[nodiscard]] bool IsWorkerFailing() const { return health_.is_failing && CanAnswer(); }
+  // `absent_hosts` are the other machines whose workers do not serve.
+  [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& absent_hosts) const;
 
   // Sets the worker's fields, and returns whether they have changed. It must follow each change.
   bool UpdateSnapshot(ForwardingSnapshot& snapshot);
@@ -39,20 +42,29 @@ class WorkerManager {
     Time attach_time{};
   };
 
-  [[nodiscard]] bool IsPaused() const { return pause_time_ != kNever; }
+  // A worker without a model gets no request either.
+  [[nodiscard]] bool IsPaused() const { return is_paused_ || !health_.has_model; }
+  [[nodiscard]] bool IsBlocked() const;
+  // True if the worker runs, holds its experts, and is not blocked.
+  [[nodiscard]] bool CanAnswer() const;
+  // Returns why a worker that holds its experts does not serve, or nullptr.
+  [[nodiscard]] const char* DescribeFault() const;
+  void UpdateFaultTime();
   [[nodiscard]] WorkerSnapshot MakeSnapshot() const;
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.
   [[nodiscard]] Worker* FindWorker(ConnectionId connection);
   // True if the prepared placement leaves an expert of this machine without its other serving
   // hosts.
-  [[nodiscard]] bool IsLastPreparedHost(const MachineSet& avoided_hosts) const;
+  [[nodiscard]] bool IsLastPreparedHost(const MachineSet& absent_hosts) const;
 
   const ExchangeContext& context_;
   std::optional<Worker> worker_;
   // One that the log has detached, for as long as its connection lasts. Its load may still run.
   std::optional<Worker> detached_worker_;
-  Time pause_time_ = kNever;  // Since when the worker counts as paused.
+  bool is_paused_ = false;
+  WorkerHealth health_;
+  Time fault_time_ = kNever;  // Since when DescribeFault has had a result.
   bool has_had_worker_ = false;
   std::uint64_t snapshot_version_ = 0;
   std::uint64_t withdrawal_count_ = 0;  // As in WorkerSnapshot.

@@ -311,6 +311,7 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
   });
   call.awaited = is_open_ended ? "" : diagnosis.message;
+  call.late_workers = FindLateWorkers(inquiry.answers);
   const MachineSet active_ranks = job.GetRanks(RankStatus::kActive);
   const auto is_paused = [&](MachineId rank) {
     return inquiry.answers.contains(rank) && inquiry.answers.at(rank).is_client_paused;
@@ -423,6 +424,7 @@ void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
   if (call == reports->second.calls.end() || call->second.awaited.empty()) return;
   status.pending_seconds = ConvertToSeconds(now_ - call->second.first_submission_time);
   status.awaited = call->second.awaited;
+  status.late_workers = call->second.late_workers;
 }
 
 void CallCoordinator::ScheduleJob(JobId job, Time time) {

@@ -55,6 +55,7 @@ class CallCoordinator {
     Time first_submission_time = kNever;               // Known once the call is slow.
     Time next_slow_inquiry_time{};
     std::string awaited;
+    MachineSet late_workers;
   };
   // What the root has heard about one version of a job.
   struct JobReports {

@@ -6,9 +6,6 @@
 namespace hulmesh {
 namespace {
 
-// The root's inquiry takes the last part of a call's timeout.
-constexpr int kTimeoutsPerInquiry = 10;
-
 // A larger batch takes much longer than a commit, and its memory should be freed early.
 constexpr std::size_t kMaxDelayedResultBytes = 1 << 20;
 
@@ -59,10 +56,10 @@ CallTracker::OpenCall* CallTracker::FindCall(const Caller& caller, CallIndex ind
 
 void CallTracker::SetTimeout(OpenCall& call, std::uint32_t milliseconds) const {
   const Duration timeout = std::chrono::milliseconds(milliseconds);
-  call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kInquiryTimeout);
+  // The root's inquiry takes the last part of the timeout.
+  call.inquiry_timeout = GetInquiryTimeout(timeout);
   call.deadline = now_ + timeout;
-  // Distant machines may answer only this inquiry in time.
-  call.slow_time = now_ + std::clamp(timeout / 2, kInquiryTimeout, kSlowCallInterval);
+  call.slow_time = now_ + GetSlowCallAge(timeout);
 }
 
 void CallTracker::HandleMessage(const Caller& caller, Submit submit) {

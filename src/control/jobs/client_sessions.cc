@@ -117,6 +117,23 @@ void ClientSessions::HandleAttachResponse(const AttachResponse& response) {
   clients_.SendMessage(response.connection, response.reply);
 }
 
+void ClientSessions::HandleMessage(ConnectionId connection, const ModelState& message) {
+  WorkerHealth& health = sessions_.at(connection).health;
+  health = {.has_model = message.has_model};
+  if (connection == worker_) exchange_.SetWorkerHealth(health);
+}
+
+void ClientSessions::HandleMessage(ConnectionId connection, const ExpertState& message) {
+  WorkerHealth& health = sessions_.at(connection).health;
+  health.is_failing = message.is_failing;
+  if (connection == worker_) exchange_.SetWorkerHealth(health);
+}
+
+bool ClientSessions::HasClientWithoutModel() const {
+  return std::ranges::any_of(sessions_,
+                             [](const auto& entry) { return !entry.second.health.has_model; });
+}
+
 void ClientSessions::HandleLeave(ConnectionId connection) {
   Session& session = sessions_.at(connection);
   session.is_leaving = true;
@@ -330,6 +347,7 @@ void ClientSessions::UpdateWorker(std::set<ClientId>& pending_clients) {
   if (std::exchange(worker_, worker) != worker) exchange_.SetWorker(worker);
   if (worker != 0) {
     exchange_.SetWorkerPaused(sessions_.at(worker).is_silent);
+    exchange_.SetWorkerHealth(sessions_.at(worker).health);
   } else if (record.is_attached && IsGone(record.client.id)) {
     pending_clients.insert(record.client.id);
     detached_attach_count_ = record.attach_count;

@@ -34,6 +34,8 @@ class ClientSessions {
   [[nodiscard]] CallTracker::Caller GetCaller(ConnectionId connection) const;
   void HandleAttach(ConnectionId connection, const Attach& attach);
   void HandleAttachResponse(const AttachResponse& response);
+  void HandleMessage(ConnectionId connection, const ModelState& message);
+  void HandleMessage(ConnectionId connection, const ExpertState& message);
   void HandleLeave(ConnectionId connection);
   void HandleClosed(ConnectionId connection);
   // Returns and clears the connections that HandleHello and Poll have closed.
@@ -48,6 +50,7 @@ class ClientSessions {
   [[nodiscard]] Time GetNextDeadline() const { return is_changed_ ? now_ : deadline_; }
   // Returns whether the client of this rank in `job` is connected and silent.
   [[nodiscard]] bool IsClientPaused(JobId job) const;
+  [[nodiscard]] bool HasClientWithoutModel() const;
 
  private:
   struct Session {
@@ -57,6 +60,7 @@ class ClientSessions {
     bool is_welcomed = false;
     bool is_silent = false;
     bool is_leaving = false;
+    WorkerHealth health;
     std::optional<Attach> attach;  // Until the root answers.
     bool is_attach_sent = false;
     std::optional<RankState> rank_state;  // The latest that was sent.

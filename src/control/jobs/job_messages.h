@@ -88,11 +88,19 @@ struct UnnoticedCall {
 
 // The longest time for which the root waits for the answers to an inquiry about a known call.
 inline constexpr Duration kInquiryTimeout = std::chrono::seconds(1);
-// The same for a call that may be on no machine. A live client may be about to submit it, for
-// example from behind its window.
+// The longest inquiry about a call with `timeout`.
+[[nodiscard]] constexpr Duration GetInquiryTimeout(Duration timeout) {
+  return std::min(timeout / 10, kInquiryTimeout);
+}
+// The same as kInquiryTimeout, for a call that may be on no machine. A live client may be about to
+// submit it, for example from behind its window.
 inline constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
 // A node reports a job's next call as slow at multiples of this age.
 inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
+// The age at which it first does so. Distant machines may answer only that inquiry in time.
+[[nodiscard]] constexpr Duration GetSlowCallAge(Duration timeout) {
+  return std::clamp(timeout / 2, kInquiryTimeout, kSlowCallInterval);
+}
 
 enum class InquiryReason : std::uint8_t {
   kSlow,         // The status should say what the call waits for.
@@ -171,6 +179,35 @@ struct SummaryReport {
   HULMESH_FIELDS(summary)
 };
 
+// To the root, once in each epoch: the latest StepSummary::totals that the sender has seen.
+struct TotalsReport {
+  NonDurableTotals totals;
+  HULMESH_FIELDS(totals)
+};
+
+// To the root, after each change and in each epoch: what is wrong with a non-durable job's rank.
+struct RankReport {
+  CallId call;          // Its index is that of the stuck call.
+  std::string awaited;  // Empty unless a call is stuck.
+  std::uint32_t age_milliseconds = 0;
+  MachineSet late_workers;
+  bool has_model_mismatch = false;  // The rank's latest call has failed with kModelMismatch.
+  HULMESH_FIELDS(call, awaited, age_milliseconds, late_workers, has_model_mismatch)
+};
+
+// From a rank to the hosts of its unfinished tokens in a non-durable call. Each sends a HostAnswer.
+struct HostInquiry {
+  CallId call;
+  bool is_expired = false;  // The call has timed out.
+  HULMESH_FIELDS(call, is_expired)
+};
+
+struct HostAnswer {
+  HostInquiry inquiry;
+  bool has_open_requests = false;  // As in CallProgress.
+  HULMESH_FIELDS(inquiry, has_open_requests)
+};
+
 // To the root: `resource` was busy for most of the `interval` that has just ended.
 struct UsageReport {
   BusyResource resource;
@@ -213,7 +250,8 @@ struct WorkerDetachment {
 using JobMessage =
     std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, CallProgress,
                  AttachRequest, AttachResponse, RankDetachment, WorkerDetachment, CommitRequest,
-                 Broadcast, StartRequest, SummaryReport, StepSummary, UsageReport>;
+                 Broadcast, StartRequest, SummaryReport, StepSummary, UsageReport, TotalsReport,
+                 RankReport, HostInquiry, HostAnswer>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {

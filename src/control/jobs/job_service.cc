@@ -90,6 +90,14 @@ void JobService::HandleMessage(ReceivedMessage received) {
       HandleSummary(content);
     } else if constexpr (std::is_same_v<Message, SummaryReport>) {
       non_durable_calls_.HandleReport(content);
+    } else if constexpr (std::is_same_v<Message, TotalsReport>) {
+      non_durable_status_.HandleReport(content);
+      non_durable_calls_.HandleReport({});  // The summary tells the machines that have restarted.
+    } else if constexpr (std::is_same_v<Message, RankReport>) {
+      non_durable_status_.HandleReport(received.sender, content);
+    } else if constexpr (std::is_same_v<Message, HostInquiry> ||
+                         std::is_same_v<Message, HostAnswer>) {
+      non_durable_calls_.HandleMessage(received.sender, content);
     } else if constexpr (std::is_same_v<Message, UsageReport>) {
       usage_.AddReport(content, now_);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
@@ -119,13 +127,11 @@ void JobService::HandleSummary(const StepSummary& summary) {
     for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, batch, false);
   });
   handle_summary_(summary);
-  non_durable_steps_.step_count += summary.step_count;
-  non_durable_steps_.total_microseconds += summary.exchange_microseconds;
-  for (const std::uint64_t count : summary.layer_token_counts)
-    non_durable_steps_.token_count += count;
+  non_durable_status_.HandleSummary(summary);
   if (summary.slowest.total == 0) return;
-  non_durable_steps_.recent_slowest = summary.slowest;
-  usage_.AddBusiestResource(non_durable_steps_.recent_slowest, now_);
+  StepTiming slowest = summary.slowest;
+  usage_.AddBusiestResource(slowest, now_);
+  non_durable_status_.SetSlowestStep(slowest);
 }
 
 void JobService::ReportUsage() {
@@ -183,6 +189,7 @@ void JobService::HandleRegistryChanged() {
   broadcasts_.DropDecidedCalls();
   calls_.HandleRegistryChanged();
   non_durable_calls_.HandleRegistryChanged();
+  non_durable_status_.HandleRegistryChanged();
   sessions_.HandleRegistryChanged();
   are_waiters_outdated_ = true;
 }
@@ -196,6 +203,7 @@ void JobService::HandleEpochEnd() {
   broadcasts_.HandleEpochEnd();
   calls_.HandleEpochEnd();
   non_durable_calls_.HandleEpochEnd();
+  non_durable_status_.HandleEpochEnd();
   sessions_.HandleEpochEnd();
   notifier_.HandleEpochEnd();
   are_waiters_outdated_ = true;
@@ -225,6 +233,7 @@ void JobService::Poll(Duration scheduling_allowance) {
   }
   calls_.Poll();
   non_durable_calls_.Poll();
+  non_durable_status_.Poll();
   if (std::exchange(are_waiters_outdated_, false)) notifier_.UpdateWaiters();
   SendReports();
   ReportUsage();
@@ -239,7 +248,10 @@ void JobService::SendMessages() {
   };
   for (const Broadcast::Content& content : std::exchange(outbox_.to_members, {}))
     HandleBroadcast({broadcasts_.GetLastNumber() + 1, content});
-  if (const auto summary = std::exchange(outbox_.summary, std::nullopt)) HandleSummary(*summary);
+  if (auto summary = std::exchange(outbox_.summary, std::nullopt)) {
+    non_durable_status_.CompleteSummary(*summary);
+    HandleSummary(*summary);
+  }
   SendBatches(std::exchange(outbox_.to_root, {}), send_to(state_.record.root));
   for (auto& [machine, message] : std::exchange(outbox_.to_machines, {}))
     SendBatches({std::move(message)}, send_to(machine));
@@ -263,20 +275,24 @@ Time JobService::GetNextDeadline() const {
 }
 
 void JobService::AddStatus(ClusterStatus& status) const {
-  status.non_durable_steps = non_durable_steps_;
   for (const Job& job : state_.registry.jobs.GetJobs()) {
     status.jobs.push_back({job.id, job.next_index, job.is_running, job.GetWorld(),
                            job.GetRanks(RankStatus::kAwaited), job.GetRanks(RankStatus::kJoining),
                            job.GetRanks(RankStatus::kLost)});
     status.jobs.back().two_call_ranks = state_.registry.jobs.GetTwoCallRanks(job);
+    status.jobs.back().has_started = job.start.has_value();
     for (const JobClient& client : job.clients) {
       std::string& model_id = status.jobs.back().model_id;
       if (model_id.empty()) model_id = client.description.model_id;
     }
     if (root_) root_->GetCalls().DescribeSlowCall(status.jobs.back());
+  }
+  non_durable_status_.AddStatus(status);
+  for (const JobStatus& job : status.jobs) {
     // The root hears of a call that its own rank has not submitted only when it is slow.
-    status.pending_step_count += std::max<std::size_t>(calls_.GetOpenCallCount(job.id),
-                                                       status.jobs.back().awaited.empty() ? 0 : 1);
+    status.pending_step_count += std::max<std::size_t>(
+        calls_.GetOpenCallCount(job.job) + non_durable_calls_.GetOpenCallCount(job.job),
+        job.awaited.empty() ? 0 : 1);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "control/jobs/call_tracker.h"
 #include "control/jobs/client_sessions.h"
 #include "control/jobs/non_durable_calls.h"
+#include "control/jobs/non_durable_status.h"
 #include "control/jobs/outcome_notifier.h"
 #include "control/jobs/report_aggregator.h"
 #include "control/jobs/root_role.h"
@@ -88,7 +89,7 @@ class JobService {
   std::optional<RootRole> root_;
   ServingClock serving_clock_;
   UsageMonitor usage_{state_.machine};
-  NonDurableSteps non_durable_steps_;
+  NonDurableStatus non_durable_status_{state_, outbox_, now_};
   // Those of this epoch that arrived before the registry had reached it.
   std::vector<ReceivedMessage> early_messages_;
   std::uint64_t message_count_ = 0;

@@ -1,6 +1,7 @@
 #include "control/jobs/non_durable_calls.h"
 
 #include "control/jobs/job_model.h"
+#include "control/jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -23,8 +24,7 @@ template <typename Predicate>
 void NonDurableCalls::AbandonCalls(JobId job, Predicate is_lost) {
   std::erase_if(jobs_.at(job).calls, [&](const auto& entry) {
     if (!is_lost(entry.first, entry.second)) return false;
-    EndCall({job, entry.first},
-            {.connection = entry.second.connection, .failure = Failure{FailureCode::kAbandoned}});
+    EndCall(entry.second.connection, {{job, entry.first}, Failure{FailureCode::kAbandoned}});
     return true;
   });
 }
@@ -46,12 +46,16 @@ void NonDurableCalls::HandleMessage(const Caller& caller, Submit submit) {
   AbandonCalls(id.job, [&](CallIndex index, const OpenCall& /*call*/) {
     return index + submit.open_call_count <= id.index;
   });
-  job_state.calls[id.index] = {caller.connection,
-                               caller.client,
-                               submit.layer,
-                               submit.token_count,
-                               submit.min_start_position,
-                               now_ + std::chrono::milliseconds(submit.timeout_milliseconds)};
+  const Duration timeout = std::chrono::milliseconds(submit.timeout_milliseconds);
+  job_state.calls[id.index] = {.connection = caller.connection,
+                               .client = caller.client,
+                               .layer = submit.layer,
+                               .token_count = submit.token_count,
+                               .min_start_position = submit.min_start_position,
+                               .deadline = now_ + timeout,
+                               .submission_time = now_,
+                               .slow_time = now_ + GetSlowCallAge(timeout),
+                               .inquiry_timeout = GetInquiryTimeout(timeout)};
   exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
 }
 
@@ -72,6 +76,7 @@ void NonDurableCalls::HandleMessage(const Caller& caller, const CallsRetired& me
   const JobId job = message.first_open_call.job;
   if (jobs_.contains(job) && FindActiveJob(job, caller.client) != nullptr)
     EditSummary().AddFirstOpenCall(message.first_open_call);
+  EditSummary().outcomes.Add(message.outcomes);
 }
 
 void NonDurableCalls::HandleReport(const SummaryReport& report) {
@@ -91,7 +96,11 @@ void NonDurableCalls::HandleConnectionClosed(ConnectionId connection) {
 }
 
 void NonDurableCalls::HandleEpochEnd() {
-  for (auto& [job, job_state] : jobs_) job_state.requested_version.reset();
+  for (auto& [job, job_state] : jobs_) {
+    job_state.requested_version.reset();
+    job_state.is_report_due =
+        !job_state.report.awaited.empty() || job_state.report.has_model_mismatch;
+  }
 }
 
 void NonDurableCalls::HandleRegistryChanged() {
@@ -122,6 +131,7 @@ void NonDurableCalls::Poll() {
       const bool has_ended = AdvanceCall({job, call->first}, call->second, job_state);
       call = has_ended ? job_state.calls.erase(call) : std::next(call);
     }
+    SendReport(job, job_state);
   }
   if (now_ < summary_time_) return;
   summary_time_ = kNever;
@@ -137,18 +147,25 @@ bool NonDurableCalls::AdvanceCall(const CallId& id, OpenCall& call, JobState& jo
   if (call.start_time == kNever) StartCall(job, id, call, job_state);
   const SourceState source = exchange_.GetSourceState(id);
   if (source.failure) call.failure = source.failure;
+  if (!call.failure && !source.are_tokens_finished) {
+    if (now_ >= call.deadline) {
+      StartInquiry(id, call, /*is_expired=*/true);
+    } else if (now_ >= call.slow_time && id.index == job_state.calls.begin()->first) {
+      StartInquiry(id, call, /*is_expired=*/false);
+    }
+    if (call.inquiry && CanEndInquiry(*call.inquiry)) EndInquiry(id, call, job_state);
+    if (!call.failure) return false;
+  }
+  const bool is_mismatch = call.failure && call.failure->code == FailureCode::kModelMismatch;
+  job_state.is_report_due |=
+      std::exchange(job_state.report.has_model_mismatch, is_mismatch) != is_mismatch;
   if (call.failure) {
-    const bool is_mismatch = call.failure->code == FailureCode::kModelMismatch;
     if (is_mismatch) EditSummary().has_model_mismatch = true;
     // A start would not change the model of a client that has its own.
     const bool needs_start = call.failure->code == FailureCode::kOwnerChange ||
                              (is_mismatch && !job.FindClient(call.client)->description.HasModel());
-    EndCall(id, call, needs_start ? call.start_position + 1 : 0);
+    EndCall(call.connection, {id, call.failure, needs_start ? call.start_position + 1 : 0});
     return true;
-  }
-  if (!source.are_tokens_finished) {
-    if (now_ >= call.deadline) ExpireCall(id, call);
-    return false;
   }
   StepSummary& summary = EditSummary();
   const auto first_rank = std::ranges::find(job.ranks, RankStatus::kActive, &JobRank::status);
@@ -161,7 +178,10 @@ bool NonDurableCalls::AdvanceCall(const CallId& id, OpenCall& call, JobState& jo
   summary.AddTiming(timing);
   summary.AddTokens(call.layer, call.token_count);
   summary.has_refusals |= source.refused_count > 0;
-  EndCall(id, call);
+  EndCall(call.connection, {.call = id,
+                            .totals = {.token_count = call.token_count,
+                                       .refused_token_count = source.refused_count,
+                                       .total_microseconds = time}});
   return true;
 }
 
@@ -183,34 +203,107 @@ void NonDurableCalls::StartCall(const Job& job, const CallId& id, OpenCall& call
   outbox_.to_root.emplace_back(StartRequest{job.id, job.version, std::move(model.model_id)});
 }
 
-void NonDurableCalls::ExpireCall(const CallId& id, OpenCall& call) {
-  call.deadline = kNever;
-  exchange_.RequestWait(id, [this, id](const CallWait& wait) {
-    OpenCall* expired = FindCall(id);
-    if (expired == nullptr) return;
-    std::string awaited = "the links and experts of its tokens";
-    if (expired->start_time == kNever) {
-      awaited = "the start of its job, which needs the root and etcd";
-    } else if (!wait.loading_hosts.IsEmpty()) {
-      awaited = fmt::format("the workers of ranks {} to connect or to load their experts",
-                            wait.loading_hosts.ToString());
-    }
-    expired->failure = {FailureCode::kTimeout, fmt::format("{}rank {} waits for {}", kTimeoutPrefix,
-                                                           state_.machine, awaited)};
+void NonDurableCalls::StartInquiry(const CallId& id, OpenCall& call, bool is_expired) {
+  call.slow_time = is_expired ? kNever : now_ + kSlowCallInterval;
+  if (is_expired) call.deadline = kNever;
+  call.inquiry = {is_expired, now_ + call.inquiry_timeout};
+  exchange_.RequestWait(id, [this, request = HostInquiry{id, is_expired}](CallWait wait) {
+    CallInquiry* inquiry = FindInquiry(request);
+    if (inquiry == nullptr || !state_.IsServing()) return;
+    wait.awaited_hosts = wait.awaited_hosts & state_.view.members;
+    for (const MachineId host : wait.awaited_hosts.ToVector())
+      outbox_.to_machines.emplace_back(host, request);
+    inquiry->wait = std::move(wait);
   });
 }
 
-void NonDurableCalls::EndCall(const CallId& id, const OpenCall& call,
-                              LogPosition min_start_position) {
-  exchange_.CloseSource(id);
-  clients_.SendMessage(call.connection, CallEnded{id, call.failure, min_start_position});
+NonDurableCalls::CallInquiry* NonDurableCalls::FindInquiry(const HostInquiry& request) {
+  OpenCall* call = FindCall(request.call);
+  return call != nullptr && call->inquiry && call->inquiry->is_expired == request.is_expired
+             ? &*call->inquiry
+             : nullptr;
+}
+
+void NonDurableCalls::HandleMessage(MachineId rank, const HostInquiry& inquiry) {
+  if (inquiry.is_expired) exchange_.HandleTimeout(inquiry.call);
+  exchange_.RequestWait(inquiry.call, [this, rank, inquiry](const CallWait& wait) {
+    if (state_.IsServing() && state_.view.members.Contains(rank))
+      outbox_.to_machines.emplace_back(rank, HostAnswer{inquiry, wait.has_open_requests});
+  });
+}
+
+void NonDurableCalls::HandleMessage(MachineId host, const HostAnswer& answer) {
+  if (CallInquiry* inquiry = FindInquiry(answer.inquiry))
+    inquiry->answers[host] = {.has_open_requests = answer.has_open_requests};
+}
+
+bool NonDurableCalls::CanEndInquiry(const CallInquiry& inquiry) const {
+  if (now_ >= inquiry.deadline) return true;
+  if (!inquiry.wait || std::ssize(inquiry.answers) < inquiry.wait->awaited_hosts.GetCount())
+    return false;
+  // The caller's next step must already avoid the workers that have made this one time out.
+  return !inquiry.is_expired || state_.config.expert_mode == ExpertMode::kBuiltin ||
+         FindLateWorkers(inquiry.answers).IsSubsetOf(state_.absent_workers);
+}
+
+void NonDurableCalls::EndInquiry(const CallId& id, OpenCall& call, JobState& job_state) {
+  const CallInquiry inquiry = std::exchange(call.inquiry, std::nullopt).value();
+  std::string awaited = DescribeWait(call, inquiry);
+  if (inquiry.is_expired) {
+    call.failure = {FailureCode::kTimeout, std::string(kTimeoutPrefix) + awaited};
+    return;
+  }
+  job_state.report = {id, std::move(awaited), 0, FindLateWorkers(inquiry.answers),
+                      job_state.report.has_model_mismatch};
+  job_state.is_report_due = true;
+}
+
+std::string NonDurableCalls::DescribeWait(const OpenCall& call, const CallInquiry& inquiry) const {
+  const CallWait wait = inquiry.wait.value_or(CallWait{});
+  std::string awaited = "the links and experts of its tokens";
+  if (call.start_time == kNever) {
+    awaited = "the start of its job, which needs the root and etcd";
+  } else if (!wait.loading_hosts.IsEmpty()) {
+    awaited = fmt::format("the workers of ranks {} to connect or to load their experts",
+                          wait.loading_hosts.ToString());
+  } else if (!FindLateWorkers(inquiry.answers).IsEmpty() ||
+             std::ssize(inquiry.answers) < wait.awaited_hosts.GetCount()) {
+    return DiagnoseWait({}, wait.awaited_hosts, inquiry.answers).message;
+  }
+  return fmt::format("rank {} waits for {}", state_.machine, awaited);
+}
+
+void NonDurableCalls::SendReport(JobId job, JobState& job_state) {
+  RankReport& report = job_state.report;
+  report.call.job = job;
+  if (const OpenCall* call = FindCall(report.call)) {
+    report.age_milliseconds = (now_ - call->submission_time) / std::chrono::milliseconds(1);
+  } else if (!report.awaited.empty()) {
+    report = {.call = report.call, .has_model_mismatch = report.has_model_mismatch};
+    job_state.is_report_due = true;
+  }
+  if (std::exchange(job_state.is_report_due, false)) outbox_.to_root.emplace_back(report);
+}
+
+void NonDurableCalls::EndCall(ConnectionId connection, const CallEnded& message) {
+  exchange_.CloseSource(message.call);
+  clients_.SendMessage(connection, message);
+}
+
+std::size_t NonDurableCalls::GetOpenCallCount(JobId job) const {
+  const auto found = jobs_.find(job);
+  return found == jobs_.end() ? 0 : found->second.calls.size();
 }
 
 Time NonDurableCalls::GetNextDeadline() const {
   Time deadline = summary_time_;
   for (const auto& [job, job_state] : jobs_) {
+    if (!job_state.calls.empty())
+      deadline = std::min(deadline, job_state.calls.begin()->second.slow_time);
     for (const auto& [index, call] : job_state.calls) {
       deadline = std::min(deadline, call.failure ? now_ : call.deadline);
+      if (call.inquiry)
+        deadline = std::min(deadline, CanEndInquiry(*call.inquiry) ? now_ : call.inquiry->deadline);
       if (call.start_time == kNever && now_ < job_state.worker_deadline)
         deadline = std::min(deadline, job_state.worker_deadline);
     }

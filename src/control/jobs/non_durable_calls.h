@@ -23,6 +23,8 @@ class NonDurableCalls {
   void HandleMessage(const Caller& caller, const TokenRows& rows);
   void HandleMessage(const Caller& caller, const Cancel& cancel);
   void HandleMessage(const Caller& caller, const CallsRetired& message);
+  void HandleMessage(MachineId rank, const HostInquiry& inquiry);
+  void HandleMessage(MachineId host, const HostAnswer& answer);
   void HandleReport(const SummaryReport& report);
 
   void HandleConnectionClosed(ConnectionId connection);
@@ -31,8 +33,16 @@ class NonDurableCalls {
   // Requires that this machine is serving.
   void Poll();
   [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] std::size_t GetOpenCallCount(JobId job) const;
 
  private:
+  // Finds out what a slow or expired call waits for. It needs neither the root nor etcd.
+  struct CallInquiry {
+    bool is_expired = false;
+    Time deadline = kNever;
+    std::optional<CallWait> wait;  // This machine's. Its awaited hosts have been asked.
+    std::map<MachineId, CallProgress> answers;
+  };
   struct OpenCall {
     ConnectionId connection = 0;
     ClientId client = 0;
@@ -44,6 +54,10 @@ class NonDurableCalls {
     LogPosition start_position = 0;  // Of the job's start under which it runs.
     std::optional<Failure> failure;
     ResourceCounters start_counters;
+    Time submission_time{};
+    Time slow_time = kNever;  // Of the next inquiry for the status.
+    Duration inquiry_timeout{};
+    std::optional<CallInquiry> inquiry;
   };
   struct JobState {
     Time worker_deadline{};
@@ -51,6 +65,8 @@ class NonDurableCalls {
     ConnectionId connection = 0;                     // Of the latest call.
     std::optional<std::uint32_t> requested_version;  // Of the StartRequest in this epoch.
     std::map<CallIndex, OpenCall> calls;
+    RankReport report;
+    bool is_report_due = false;
   };
 
   // Returns nullptr unless `client` has this rank, and it is active.
@@ -62,8 +78,15 @@ class NonDurableCalls {
   // Returns whether the call has ended.
   [[nodiscard]] bool AdvanceCall(const CallId& id, OpenCall& call, JobState& job_state);
   void StartCall(const Job& job, const CallId& id, OpenCall& call, JobState& job_state);
-  void ExpireCall(const CallId& id, OpenCall& call);
-  void EndCall(const CallId& id, const OpenCall& call, LogPosition min_start_position = 0);
+  void StartInquiry(const CallId& id, OpenCall& call, bool is_expired);
+  // Returns nullptr if the inquiry has ended.
+  [[nodiscard]] CallInquiry* FindInquiry(const HostInquiry& request);
+  [[nodiscard]] bool CanEndInquiry(const CallInquiry& inquiry) const;
+  void EndInquiry(const CallId& id, OpenCall& call, JobState& job_state);
+  [[nodiscard]] std::string DescribeWait(const OpenCall& call, const CallInquiry& inquiry) const;
+  // Sends the job's RankReport if it has changed.
+  void SendReport(JobId job, JobState& job_state);
+  void EndCall(ConnectionId connection, const CallEnded& message);
   // Returns the summary that is sent next.
   [[nodiscard]] StepSummary& EditSummary();
 

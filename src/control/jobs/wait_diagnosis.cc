@@ -2,19 +2,27 @@
 
 namespace hulmesh {
 
+MachineSet FindLateWorkers(const std::map<MachineId, CallProgress>& answers) {
+  MachineSet workers;
+  for (const auto& [machine, answer] : answers) {
+    // In two-call mode all hosts have open requests.
+    if (answer.shape && answer.shape->is_two_call) return {};
+    if (answer.has_open_requests) workers.Insert(machine);
+    workers = workers | answer.loading_hosts;
+  }
+  return workers;
+}
+
 Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
                      const std::map<MachineId, CallProgress>& answers,
                      const std::map<MachineId, CallProgress>& latest_answers) {
   std::map<CallPhase, MachineSet> ranks_by_phase;
   MachineSet silent_machines = members;
-  MachineSet late_workers;
   MachineSet late_holders;
   std::optional<CallShape> shape;
   for (const auto& [machine, answer] : answers) {
     silent_machines.Erase(machine);
     if (call_ranks.Contains(machine)) ranks_by_phase[answer.phase].Insert(machine);
-    if (answer.has_open_requests) late_workers.Insert(machine);
-    late_workers = late_workers | answer.loading_hosts;
     late_holders = late_holders | answer.awaited_holders;
     if (!answer.shape || answer.needs_join) continue;
     if (!shape) shape = answer.shape;
@@ -26,13 +34,12 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
         answer.phase == CallPhase::kNotSubmitted)
       distant_ranks.Insert(machine);
   }
-  // Each cause can lead to the later ones. In two-call mode all hosts have open requests.
-  const bool is_two_call = shape && shape->is_two_call;
+  // Each cause can lead to the later ones.
   const std::array<std::pair<MachineSet, const char*>, 8> causes = {{
       {ranks_by_phase[CallPhase::kNotSubmitted], "ranks {} have not submitted"},
       {ranks_by_phase[CallPhase::kUploading], "ranks {} have not sent all of their rows"},
       {ranks_by_phase[CallPhase::kNotCombined], "ranks {} have not called combine"},
-      {is_two_call ? MachineSet() : late_workers, "the workers of ranks {} have not replied"},
+      {FindLateWorkers(answers), "the workers of ranks {} have not replied"},
       {distant_ranks,
        "ranks {} have not submitted, by the latest answers of their machines, which are distant or "
        "silent"},

@@ -13,6 +13,9 @@ namespace hulmesh {
                                    const std::map<MachineId, CallProgress>& answers,
                                    const std::map<MachineId, CallProgress>& latest_answers = {});
 
+// Returns the machines whose workers have not replied to requests of a one-call step.
+[[nodiscard]] MachineSet FindLateWorkers(const std::map<MachineId, CallProgress>& answers);
+
 // Names those of `ranks` whose clients are paused. Returns no value if there are none.
 [[nodiscard]] std::optional<std::string> DiagnosePause(
     const MachineSet& ranks, const std::map<MachineId, CallProgress>& answers);

@@ -44,6 +44,8 @@ class LinkStateDatabase {
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Counts the changes that may affect MakeView or the lists of workers, loads and losses.
   [[nodiscard]] std::uint64_t GetViewChangeCount() const { return view_change_count_; }
+  // Returns those of `machines` whose states have `flag`.
+  [[nodiscard]] MachineSet SelectMachines(const MachineSet& machines, bool LinkState::*flag) const;
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindResignedMachines(const MachineSet& machines) const {
@@ -121,7 +123,6 @@ class LinkStateDatabase {
   }
   template <typename Predicate>
   [[nodiscard]] MachineSet SearchComponent(MachineId start, Predicate is_usable) const;
-  [[nodiscard]] MachineSet SelectMachines(const MachineSet& machines, bool LinkState::*flag) const;
   [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
   [[nodiscard]] bool IsFenced(MachineId machine) const;
   void UpdateLiveLinks(MachineId machine);

@@ -67,6 +67,7 @@ struct ClusterState {
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   MachineSet unresponsive_workers;
+  MachineSet failing_hosts;                 // See LinkState::has_failing_experts.
   SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
   SharedVector<LinkLoss> link_losses;
 

@@ -19,6 +19,9 @@ struct LocalFacts {
   bool has_available_worker = false;  // Always true with built-in experts.
   bool has_busy_worker = false;       // As in LinkState.
   bool has_unresponsive_worker = false;
+  bool has_failing_experts = false;
+  bool has_full_disk = false;
+  bool has_stalled_disk = false;
   // The store has synced what the outcomes up to this position mean for its copies.
   LogPosition durable_position = 0;
   // The worker holds all of PlacementTable::GetRequiredExperts, or there is no worker to wait for.

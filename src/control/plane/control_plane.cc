@@ -261,6 +261,8 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
   state_.busy_workers = state_.link_states.FindBusyWorkers(state_.view.members);
   state_.unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(state_.view.members);
+  state_.failing_hosts =
+      state_.link_states.SelectMachines(state_.view.members, &LinkState::has_failing_experts);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.link_losses = state_.link_states.ListLosses();
   state_.is_member = IsAdmitted(state_, record);
@@ -281,13 +283,16 @@ void ControlPlane::UpdateView() {
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
   MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);
   MachineSet unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(view.members);
+  MachineSet failing_hosts =
+      state_.link_states.SelectMachines(view.members, &LinkState::has_failing_experts);
   SharedVector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   SharedVector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && view.unresponsive_links == state_.view.unresponsive_links &&
       absent_workers == state_.absent_workers && busy_workers == state_.busy_workers &&
       unresponsive_workers == state_.unresponsive_workers &&
-      compute_loads == state_.compute_loads && link_losses == state_.link_losses) {
+      failing_hosts == state_.failing_hosts && compute_loads == state_.compute_loads &&
+      link_losses == state_.link_losses) {
     return;
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
@@ -298,6 +303,7 @@ void ControlPlane::UpdateView() {
   state_.absent_workers = std::move(absent_workers);
   state_.busy_workers = std::move(busy_workers);
   state_.unresponsive_workers = std::move(unresponsive_workers);
+  state_.failing_hosts = std::move(failing_hosts);
   state_.compute_loads = std::move(compute_loads);
   state_.link_losses = std::move(link_losses);
   if (!has_same_capacities) {

@@ -143,7 +143,8 @@ std::vector<EventDescription> DescribeWorkerChanges(const MachineSet& previous_w
   if (const MachineSet lost = previous_workers - workers; !lost.IsEmpty()) {
     events.push_back(
         {EventKind::kWorker, LogLevel::kInfo,
-         fmt::format("the workers of machines {} have left or are paused", lost.ToString())});
+         fmt::format("the workers of machines {} have left, or are paused, blocked or failing",
+                     lost.ToString())});
   }
   if (const MachineSet added = workers - previous_workers; !added.IsEmpty()) {
     events.push_back({EventKind::kWorker, LogLevel::kInfo,

@@ -11,6 +11,12 @@ MachineSet FindWorkingHosts(const ClusterState& state) {
              : hosts & FindAttachedHosts(state.registry);
 }
 
+HostSnapshot MakeHostSnapshot(const ClusterState& state) {
+  const MachineSet failing_workers = state.failing_hosts & state.busy_workers;
+  return {state.absent_workers - failing_workers, state.busy_workers - failing_workers,
+          state.compute_loads, failing_workers};
+}
+
 std::vector<HostGroup> ListModelGroups(const ClusterState& state) {
   std::vector<HostGroup> groups;
   for (const ModelHosts& model : ListRequiredModels(state.registry)) {

@@ -59,36 +59,40 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                           std::span<const MachineTelemetry> telemetry,
                           const ControlEnvironment& environment) {
   const Registry& registry = state.registry;
-  ClusterStatus status{.epoch = state.record.epoch,
-                       .root = state.record.root,
-                       .members = state.view.members,
-                       .suspected = state.view.members - state.link_states.FindComponent(),
-                       .drained = state.record.drained,
-                       .decided_step_count = registry.decided_step_count,
-                       .placement_version = registry.placements.GetCurrent().version,
-                       .available_workers = state.view.members - state.absent_workers,
-                       .absent_workers = state.absent_workers &
-                                         registry.placements.GetCurrent().placement->GetAllHosts(),
-                       .slow_workers = FindSlowWorkers(state.config.GetMachineCount(), telemetry) &
-                                       state.view.members,
-                       .failed_step_count = registry.totals.failed_step_count,
-                       .token_count = registry.totals.token_count,
-                       .refused_token_count = registry.totals.refused_token_count,
-                       .step_times = replica.MakeHistogram(
-                           commit_times.GetDuration(registry.decided_step_count - 1)),
-                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
-                       .required_hosts = registry.placements.GetRequiredHosts(),
-                       .cluster_id = state.cluster_id,
-                       .absent_machines = state.GetAbsentMachines(),
-                       .setting_overrides = registry.setting_overrides};
+  ClusterStatus status{
+      .epoch = state.record.epoch,
+      .root = state.record.root,
+      .members = state.view.members,
+      .suspected = state.view.members - state.link_states.FindComponent(),
+      .drained = state.record.drained,
+      .decided_step_count = registry.decided_step_count,
+      .placement_version = registry.placements.GetCurrent().version,
+      .available_workers = state.view.members - state.absent_workers,
+      .absent_workers =
+          state.absent_workers &
+          (registry.placements.GetCurrent().placement->GetAllHosts() | state.busy_workers),
+      .failing_hosts = state.failing_hosts,
+      .slow_workers =
+          FindSlowWorkers(state.config.GetMachineCount(), telemetry) & state.view.members,
+      .failed_step_count = registry.totals.failed_step_count,
+      .token_count = registry.totals.token_count,
+      .refused_token_count = registry.totals.refused_token_count,
+      .step_times =
+          replica.MakeHistogram(commit_times.GetDuration(registry.decided_step_count - 1)),
+      .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
+      .required_hosts = registry.placements.GetRequiredHosts(),
+      .cluster_id = state.cluster_id,
+      .absent_machines = state.GetAbsentMachines(),
+      .setting_overrides = registry.setting_overrides};
   for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
     status.skipped_step_count += range.end - range.begin;
   for (const ModelHosts& model : ListRequiredModels(registry)) {
     // A model with fewer experts than the cluster lacks none unless a token picks one.
-    if (model.has_all_experts || model.has_mismatched_job)
-      status.model_hosts.push_back(model.group.serving_hosts & status.available_workers);
+    status.model_groups.push_back({model.group.machines,
+                                   model.group.serving_hosts & status.available_workers,
+                                   model.has_mismatched_job});
   }
-  if (HasJobWithoutWorkers(registry)) status.model_hosts.emplace_back();
+  if (HasJobWithoutWorkers(registry)) status.model_groups.push_back({.needs_all_experts = true});
   AddLoads(state, telemetry, status);
   environment.AddStatus(status);
   // The counts include the copies on the suspected machines.

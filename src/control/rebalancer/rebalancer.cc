@@ -64,6 +64,8 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
     UpdateHosts();
     needs_repair_ = true;
   }
+  busy_workers_after_failure_.reset();
+  if (outcome.failure) busy_workers_after_failure_.emplace();
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
   layers_[outcome.layer].AddStep(outcome.totals.token_count);
   if (!state_.IsRoot()) return;
@@ -126,6 +128,10 @@ void Rebalancer::Poll(Time now) {
   UpdateCrashBackoffs(now);
   if (!state_.IsRoot() || !state_.IsServing()) return;
 
+  if (busy_workers_after_failure_ && !state_.busy_workers.IsSubsetOf(std::exchange(
+                                         *busy_workers_after_failure_, state_.busy_workers))) {
+    UpdateHosts();
+  }
   const PlacementTable& table = state_.registry.placements;
   const bool is_changing =
       request_id_ || table.FindPrepared() != nullptr || table.FindRetiring() != nullptr;

@@ -99,7 +99,10 @@ class Rebalancer {
   int slot_count_ = state_.config.rebalance_slot_count;  // As of the latest Poll.
   SplitMix random_;
   std::vector<LayerSchedule> layers_;
-  // As of the latest step that has committed, or failed for a worker's model. Machines and workers
+  // Set while the latest step has failed, which a worker may have caused that is not yet known to
+  // be blocked. The value is ClusterState::busy_workers as of the latest Poll since then.
+  std::optional<MachineSet> busy_workers_after_failure_;
+  // As of the latest step that has committed, or failed because of a worker. Machines and workers
   // that leave an idle cluster cause no moves.
   MachineSet serving_hosts_;
   MachineSet drained_machines_;

@@ -61,6 +61,11 @@ bool JobTable::HasDispatched(JobId job) const {
   return std::ranges::find(two_call_jobs, job) != two_call_jobs.end();
 }
 
+LogPosition JobTable::GetFirstStartPosition(JobId job) const {
+  const auto found = std::ranges::lower_bound(first_starts, job, {}, &FirstJobStart::job);
+  return found != first_starts.end() && found->job == job ? found->position : UINT64_MAX;
+}
+
 MachineSet JobTable::GetTwoCallRanks(const Job& job) const {
   if (!HasDispatched(job.id)) return {};
   return job.GetRanks(RankStatus::kActive) | job.GetRanks(RankStatus::kJoining);
@@ -94,7 +99,17 @@ void JobTable::ApplyEntry(const JobCreated& entry, const MachineSet& members) {
   jobs_.push_back(std::move(job));
 }
 
+void JobTable::ApplyEntry(const JobStarted& entry, LogPosition position) {
+  Job& job = GetJob(entry.job);
+  if (!job.start) {
+    first_starts.insert(std::ranges::lower_bound(first_starts, job.id, {}, &FirstJobStart::job),
+                        {job.id, position});
+  }
+  job.ApplyEntry(entry, position);
+}
+
 void JobTable::ApplyEntry(const JobEnded& entry) {
+  std::erase_if(first_starts, [&](const FirstJobStart& start) { return start.job == entry.job; });
   std::erase(two_call_jobs, entry.job);
   jobs_.erase(jobs_.begin() + (&GetJob(entry.job) - jobs_.data()));
 }

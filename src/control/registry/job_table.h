@@ -7,6 +7,12 @@
 
 namespace hulmesh {
 
+struct FirstJobStart {
+  JobId job = 0;
+  LogPosition position = 0;
+  HULMESH_FIELDS(job, position)
+};
+
 // The jobs that have not ended, as a function of the log.
 class JobTable {
  public:
@@ -19,6 +25,8 @@ class JobTable {
   // True if the call has an outcome, or belongs to a job that has ended.
   [[nodiscard]] bool IsDecided(const CallId& call) const;
   [[nodiscard]] bool HasDispatched(JobId job) const;
+  // Returns UINT64_MAX if the job has not started, or an earlier version has recorded that.
+  [[nodiscard]] LogPosition GetFirstStartPosition(JobId job) const;
   // Returns the active and joining ranks of a job that has dispatched, and else none.
   [[nodiscard]] MachineSet GetTwoCallRanks(const Job& job) const;
   // Returns a connected client for which the placement must not change, or nullptr.
@@ -26,11 +34,13 @@ class JobTable {
 
   void ApplyEntry(const JobCreated& entry, const MachineSet& members);
   void ApplyEntry(const JobDispatched& entry) { two_call_jobs.push_back(entry.job); }
+  void ApplyEntry(const JobStarted& entry, LogPosition position);
   void ApplyEntry(const JobEnded& entry);
   // For a recovery of the log. Any job below `next_job_id` then counts as ended.
   void EndAllJobs(JobId next_job_id) {
     jobs_.clear();
     two_call_jobs.clear();
+    first_starts.clear();
     next_job_id_ = next_job_id;
   }
   void EvictRanks(const MachineSet& members);
@@ -46,6 +56,7 @@ class JobTable {
   // Trailing fields of the snapshot.
   AbandonedCalls abandoned_calls;
   std::vector<JobId> two_call_jobs;
+  std::vector<FirstJobStart> first_starts;  // Ascending by job.
 };
 
 }  // namespace hulmesh

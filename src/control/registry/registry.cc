@@ -64,7 +64,7 @@ struct EntryApplier {
     registry.results.HandleClientsChanged(registry.jobs);
   }
   void operator()(const JobStarted& entry) const {
-    registry.jobs.GetJob(entry.job).ApplyEntry(entry, registry.position);
+    registry.jobs.ApplyEntry(entry, registry.position);
   }
   void operator()(const CallRejected& entry) const {
     registry.jobs.GetJob(entry.call.job).ApplyEntry(entry);

@@ -87,6 +87,7 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
         worker.change_position = worker.is_attached ? position : std::min(departure, position);
         if (worker.client.model_id.empty()) departures[worker.client.id] = worker.change_position;
       }
+      if (worker.is_attached) worker.detach_position = position;
       worker.client = client;
       worker.attach_position = position;
     }

@@ -36,6 +36,7 @@ struct JobSnapshot {
   RankCalls local_calls;                      // Empty if this machine is not a rank.
   ClientId serving_client = 0;                // The client of this rank, if it serves experts.
   SharedVector<RankCalls> ranks;
+  LogPosition first_start_position = UINT64_MAX;
 
   [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
 };
@@ -55,6 +56,7 @@ struct HostSnapshot {
   MachineSet avoided_hosts;  // Their workers seem unavailable.
   MachineSet busy_hosts;     // Avoided, but they may still serve.
   SharedVector<ComputeLoad> compute_loads;
+  MachineSet failing_hosts;  // They do not serve, but get tokens, which show their recovery.
 };
 
 // What the link states say about the tokens in flight.
@@ -99,7 +101,8 @@ struct WorkerSnapshot {
 struct ForwardingSnapshot {
   bool is_serving = false;  // The log has reached the current epoch, which has this machine.
   LogPosition log_position = 0;
-  MachineSet members;  // Of the latest epoch in the log.
+  LogPosition admission_position = 0;  // Of the latest epoch that has added this machine.
+  MachineSet members;                  // Of the latest epoch in the log.
   MachineSet drained_machines;
   std::vector<JobSnapshot> jobs;  // Ascending by id.
   JobId next_job_id = 1;

@@ -78,8 +78,8 @@ struct PassBarrier {
   CallId call;
 };
 
-// The call has timed out; the next snapshot decides it. A worker that still has requests of it
-// counts as busy until its running expert calls have ended.
+// The call has timed out. A worker that still has requests of it counts as busy until its running
+// expert calls have ended.
 struct HandleTimeout {
   CallId call;
 };

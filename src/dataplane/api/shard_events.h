@@ -20,6 +20,8 @@ struct CallWait {
   // This machine's worker or two-call client has requests of the call that it could answer.
   bool has_open_requests = false;
   MachineSet loading_hosts;  // This rank's tokens wait for these workers to connect or to load.
+  MachineSet
+      awaited_hosts;  // The hosts of this rank's unfinished one-call tokens, if it has kept them.
 };
 
 namespace shard_event {
@@ -71,7 +73,7 @@ struct ShardStatus {
   std::uint64_t worker_version = 0;  // Of the snapshot.
   // No open request needs an expert that was withdrawn up to this count, and no later one will.
   std::uint64_t drained_withdrawal_count = 0;
-  ConnectionId busy_worker = 0;         // It is in an expert call for which a step has timed out.
+  ConnectionId busy_worker = 0;         // It is in an expert call that is blocked or has timed out.
   bool is_worker_unresponsive = false;  // It has open requests, and has been unusually silent.
   bool has_step_in_flight = false;
 

@@ -17,14 +17,14 @@ void ExpertHost::HandleSnapshotChanged(const WorkerSnapshot& previous_worker) {
   if (worker.connection != 0 &&
       std::exchange(latest_connection_, worker.connection) != worker.connection) {
     awaited_reply_count_ = busy_reply_count_ = 0;
+    monitor_ = {};
   }
-  if (worker.connection != previous_worker.connection) monitor_ = {};
   if (worker.withdrawal_count != previous_worker.withdrawal_count)
     withdrawal_request_id_ = first_request_id_ + requests_.size();
   if (worker.connection != previous_worker.connection || worker.is_paused) FailOpenRequests();
   DiscardClosedRequests();
   const bool is_available = worker.connection != 0 && !worker.is_paused &&
-                            worker.holds_current_experts && busy_reply_count_ == 0;
+                            worker.holds_current_experts && GetBusyWorker() == 0;
   std::erase_if(attach_deadlines_, [&](const auto& entry) {
     return is_available || context_.snapshot->IsDecided({entry.first, UINT64_MAX});
   });
@@ -37,7 +37,8 @@ ExpertHost::Request* ExpertHost::FindRequest(std::uint64_t request_id) {
 
 void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) {
   Request* request = FindRequest(reply.request_id);
-  if (GetWorker().connection != connection || request == nullptr) return;
+  if (GetWorker().connection != connection) return;
+  if (request == nullptr) return monitor_.HandleProgress(requests_.size(), context_.now);
   ValidateExpertReply(context_.config, reply, request->slots, /*allows_sum=*/false);
   context_.are_calls_cheap = reply.are_calls_cheap;
   const int row_count = std::popcount(request->slots);
@@ -62,7 +63,7 @@ void ExpertHost::HandleExpertCallsEnded(ConnectionId connection) {
   if (connection != latest_connection_ || awaited_reply_count_ == 0) return;
   --awaited_reply_count_;
   busy_reply_count_ = std::max(busy_reply_count_ - 1, 0);
-  if (monitor_.IsUnresponsive()) monitor_.HandleReply(requests_.size(), context_.now);
+  monitor_.HandleProgress(requests_.size(), context_.now);
 }
 
 void ExpertHost::RunExperts(const ExpertWork& work) {
@@ -152,7 +153,13 @@ UnavailableReason ExpertHost::SelectUnconfirmedReason(const StepTag& tag) {
   const WorkerSnapshot& worker = GetWorker();
   if (!worker.is_loading) return UnavailableReason::kFailed;
   const JobId job = tag.job;
-  if (worker.detach_position > tag.start_position) attach_deadlines_[job] = Time::min();
+  // A job that has run while this machine or its worker was absent has had refusals from it.
+  const JobSnapshot* job_state = context_.snapshot->FindJob(job);
+  const LogPosition first_start_position = std::min<LogPosition>(
+      tag.start_position, job_state == nullptr ? UINT64_MAX : job_state->first_start_position);
+  if (std::max(worker.detach_position, context_.snapshot->admission_position) >
+      first_start_position)
+    attach_deadlines_[job] = Time::min();
   const auto deadline = attach_deadlines_.find(job);
   const bool is_late = deadline != attach_deadlines_.end() &&
                        deadline->second < worker.attach_time &&
@@ -269,9 +276,11 @@ void ExpertHost::CancelRequests(const Relay& relay) {
 
 void ExpertHost::StopCancelledWork() {
   const RangeSet request_ids = std::exchange(cancelled_ids_, {});
-  const bool needs_reply = std::exchange(has_timeout_, false);
+  const bool has_timeout = std::exchange(has_timeout_, false);
   if (GetWorker().connection != 0) {
-    if (needs_reply) busy_reply_count_ = ++awaited_reply_count_;
+    const bool needs_reply = monitor_.AbandonRequests() || has_timeout;
+    if (needs_reply) ++awaited_reply_count_;
+    if (has_timeout) busy_reply_count_ = awaited_reply_count_;
     SendToWorker(EncodeClientMessage(RequestsCancelled{request_ids, needs_reply}));
   }
   // The emulated device skips the rows too.
@@ -286,12 +295,12 @@ void ExpertHost::StopCancelledWork() {
 }
 
 Time ExpertHost::GetNextDeadline() const {
-  if (has_new_requests_ || !cancelled_ids_.IsEmpty()) return context_.now;
+  if (has_new_requests_ || has_timeout_ || !cancelled_ids_.IsEmpty()) return context_.now;
   return delayed_terms_.empty() ? monitor_.GetNextDeadline() : delayed_terms_.front().ready_time;
 }
 
 void ExpertHost::Poll() {
-  if (!cancelled_ids_.IsEmpty()) StopCancelledWork();
+  if (has_timeout_ || !cancelled_ids_.IsEmpty()) StopCancelledWork();
   ReleaseDelayedTerms();
   if (requests_.empty()) monitor_.HandleCancellation();
   if (monitor_.Poll(context_.now)) {

@@ -31,14 +31,16 @@ class ExpertHost {
     return drained_withdrawal_count_;
   }
   [[nodiscard]] ConnectionId GetBusyWorker() const {
-    return busy_reply_count_ > 0 ? latest_connection_ : 0;
+    return busy_reply_count_ > 0 || monitor_.IsBlocked() ? latest_connection_ : 0;
   }
-  [[nodiscard]] bool IsWorkerUnresponsive() const { return monitor_.IsUnresponsive(); }
+  [[nodiscard]] bool IsWorkerUnresponsive() const {
+    return GetWorker().connection != 0 && monitor_.IsUnresponsive();
+  }
 
   void RunExperts(const ExpertWork& work);
   // Returns which slots of a two-call step `client`, this machine's worker, has the experts for.
   [[nodiscard]] Delivery SelectConfirmedSlots(ClientId client, const ExpertWork& work);
-  // A step with open requests has timed out. Precedes their CancelRequests.
+  // A step with open requests has timed out.
   void HandleTimeout() { has_timeout_ = true; }
   [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
   // Forgets the requests of a relay that is about to be destroyed, and stops their work.

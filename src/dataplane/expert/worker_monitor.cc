@@ -7,6 +7,7 @@ namespace hulmesh {
 namespace {
 
 constexpr Duration kMinTimeout = std::chrono::milliseconds(20);
+constexpr Duration kMinBlockingTimeout = std::chrono::seconds(1);
 // Of the usual silence, and of the usual number of requests.
 constexpr int kToleratedRatio = 4;
 
@@ -19,6 +20,8 @@ void WorkerMonitor::HandleRequest(std::size_t open_count, Time now) {
 
 void WorkerMonitor::HandleReply(std::size_t open_count, Time now) {
   const bool is_late = std::exchange(is_unresponsive_, false);
+  abandoned_silence_start_ = kNever;
+  is_blocked_ = false;
   if (silence_start_ != kNever) {
     // One late call is a pause, but two in a row are the worker's new speed.
     if (!is_late || was_late_) {
@@ -35,6 +38,17 @@ void WorkerMonitor::HandleReply(std::size_t open_count, Time now) {
   open_count_ = open_count;
 }
 
+void WorkerMonitor::HandleProgress(std::size_t open_count, Time now) {
+  abandoned_silence_start_ = kNever;
+  if (is_unresponsive_) HandleReply(open_count, now);
+}
+
+bool WorkerMonitor::AbandonRequests() {
+  if (abandoned_silence_start_ != kNever) return false;
+  abandoned_silence_start_ = silence_start_;
+  return silence_start_ != kNever;
+}
+
 void WorkerMonitor::HandleCancellation() {
   if (is_unresponsive_) return;
   was_idle_ = true;
@@ -42,12 +56,23 @@ void WorkerMonitor::HandleCancellation() {
 }
 
 bool WorkerMonitor::Poll(Time now) {
-  if (now < GetNextDeadline()) return false;
-  is_unresponsive_ = true;
-  return true;
+  const bool is_overdue = now >= GetReplyDeadline();
+  if (is_overdue) abandoned_silence_start_ = std::min(abandoned_silence_start_, silence_start_);
+  is_blocked_ |= now >= GetBlockingDeadline();
+  is_unresponsive_ |= is_overdue || is_blocked_;
+  return is_overdue;
 }
 
 Time WorkerMonitor::GetNextDeadline() const {
+  return std::min(GetReplyDeadline(), GetBlockingDeadline());
+}
+
+Time WorkerMonitor::GetBlockingDeadline() const {
+  if (abandoned_silence_start_ == kNever || is_blocked_) return kNever;
+  return abandoned_silence_start_ + kMinBlockingTimeout + kToleratedRatio * usual_silence_.Get();
+}
+
+Time WorkerMonitor::GetReplyDeadline() const {
   if (silence_start_ == kNever || is_unresponsive_ ||
       open_count_ > kToleratedRatio * usual_open_count_)
     return kNever;

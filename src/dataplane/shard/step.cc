@@ -99,7 +99,10 @@ void Step::CloseEarlierRelays() {
 
 CallWait Step::DescribeWait() const {
   CallWait wait;
-  if (source_) wait.loading_hosts = source_->FindLoadingHosts();
+  if (source_) {
+    wait.loading_hosts = source_->FindLoadingHosts();
+    wait.awaited_hosts = source_->FindAwaitedHosts();
+  }
   wait.has_open_requests =
       (two_call_host_ && two_call_host_->HasOpenRequests()) || HasOpenWorkerRequests();
   return wait;

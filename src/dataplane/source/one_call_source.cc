@@ -15,6 +15,16 @@ MachineSet OneCallSource::FindLoadingHosts() const {
   return hosts;
 }
 
+MachineSet OneCallSource::FindAwaitedHosts() const {
+  MachineSet hosts;
+  if (HasEnded()) return hosts;
+  for (std::size_t index = 0; index < slot_hosts_.size(); ++index) {
+    if (slot_hosts_[index] != kNoMachine && !IsFinished(index / GetContext().config.top_k))
+      hosts.Insert(slot_hosts_[index]);
+  }
+  return hosts;
+}
+
 void OneCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const UnavailableSlots> unavailable,
                                         std::span<const PartialSumView> sums) {

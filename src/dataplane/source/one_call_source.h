@@ -15,6 +15,7 @@ class OneCallSource final : public Source {
       : Source(context, std::move(command), std::move(window)) {}
 
   [[nodiscard]] MachineSet FindLoadingHosts() const override;
+  [[nodiscard]] MachineSet FindAwaitedHosts() const override;
   void HandleTokenComplete(std::uint32_t handle, std::span<const UnavailableSlots> unavailable,
                            std::span<const PartialSumView> sums) override;
   void EndEpoch() override;

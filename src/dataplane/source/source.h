@@ -24,6 +24,8 @@ class Source {
   [[nodiscard]] virtual shard_event::SourceProgress DescribeProgress() const;
   // Returns the workers that the tokens wait for to connect or to load.
   [[nodiscard]] virtual MachineSet FindLoadingHosts() const = 0;
+  // Returns CallWait::awaited_hosts.
+  [[nodiscard]] virtual MachineSet FindAwaitedHosts() const { return {}; }
   virtual void HandleBarrier() {}
   virtual void HandleSnapshotChanged() {}
   void HandleLinksChanged();

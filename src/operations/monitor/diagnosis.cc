@@ -74,21 +74,38 @@ std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const Cl
 
 }  // namespace
 
-std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status, bool includes_models) {
+std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
   std::vector<MachineSet> host_sets;
   bool are_workers_used = !status.available_workers.IsEmpty();
   for (const JobStatus& job : status.jobs) {
     if (!job.two_call_ranks.IsEmpty()) {
-      host_sets.push_back(job.two_call_ranks & status.members);
-    } else if (job.next_index > 0) {  // A client that only fixes the placement makes no call.
+      host_sets.push_back(job.two_call_ranks & (status.members - status.failing_hosts));
+    } else if (job.has_started || job.next_index > 0) {
+      // A client that only fixes the placement makes no call.
       are_workers_used = true;
     }
   }
   if (host_sets.empty() || are_workers_used)
     host_sets.push_back(status.members - status.absent_workers);
-  if (includes_models)
-    host_sets.insert(host_sets.end(), status.model_hosts.begin(), status.model_hosts.end());
   return host_sets;
+}
+
+std::set<int> FindUnservedExperts(const ClusterConfig& config, const ClusterStatus& status) {
+  std::set<int> experts;
+  const auto output = std::inserter(experts, experts.end());
+  for (const MachineSet& hosts : ListExpertHostSets(status))
+    std::ranges::copy(FindUnhostedExperts(config, hosts), output);
+  for (const HostGroup& model : status.model_groups)
+    std::ranges::copy(FindLostExperts(config, model), output);
+  return experts;
+}
+
+std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group) {
+  return FindExperts(config, MachineSet::MakeFull(config.GetMachineCount()),
+                     [&](const auto& hosts) {
+                       return (group.needs_all_experts || HasHostIn(hosts, group.machines)) &&
+                              !HasHostIn(hosts, group.serving_hosts);
+                     });
 }
 
 std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& machines) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/cluster_status.h"
@@ -13,17 +14,23 @@ namespace hulmesh {
   return link.is_live && link.measured_fraction < 1;
 }
 
-// Returns the sets of machines of which each must host all experts: the live ranks of each two-call
-// job, and the members with a worker, unless only two-call jobs use the cluster. With
-// `includes_models`, also ClusterStatus::model_hosts.
-[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status,
-                                                         bool includes_models = true);
+// Returns the sets of machines of which each must host all experts: the serving ranks of each
+// two-call job, and the members whose worker serves, unless only two-call jobs use the cluster.
+[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status);
+
+// Returns the experts that one of those sets or of ClusterStatus::model_groups needs, and lacks.
+[[nodiscard]] std::set<int> FindUnservedExperts(const ClusterConfig& config,
+                                                const ClusterStatus& status);
 
 // Returns the experts that have no host among `machines` in at least one layer.
 [[nodiscard]] std::vector<int> FindUnhostedExperts(const ClusterConfig& config,
                                                    const MachineSet& machines);
 
-// Returns those that have one, but fewer than --min-replicas requires.
+// Returns the experts that `group` needs in some layer, and that none of its serving hosts has
+// there.
+[[nodiscard]] std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group);
+
+// Returns the experts that have a host among `machines`, but fewer than --min-replicas requires.
 [[nodiscard]] std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
                                                           const MachineSet& machines);
 

@@ -130,6 +130,11 @@ constexpr std::array kRules = std::to_array<Rule>({
        return DescribeList(document, "unhosted_experts",
                            "experts {} have no live host, so their tokens are refused");
      }},
+    {"storage_unavailable", true,
+     [](const json& document) {
+       const json error = document.value("storage_error", json());
+       return error.is_null() ? "" : "no durable step commits: " + error.get<std::string>();
+     }},
     {"lost_results", true,
      [](const json& document) {
        return DescribeCount(document, "lost_result_count",
@@ -152,7 +157,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"absent_workers", false,
      [](const json& document) {
        return DescribeList(document, "absent_workers",
-                           "the workers of machines {} are absent or paused");
+                           "the workers of machines {} are absent, paused, blocked or failing");
      }},
     {"etcd_member", false,
      [](const json& document) { return DescribeUnhealthyEtcd(document, false); }},

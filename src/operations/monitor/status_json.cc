@@ -106,10 +106,12 @@ json DescribeNonDurableSteps(const NonDurableSteps& steps) {
     slowest = DescribeStepLimit(steps.recent_slowest, 0);
     slowest["step_seconds"] = slowest["phase_seconds"]["exchange"];
   }
-  return {{"non_durable_step_count", steps.step_count},
-          {"non_durable_token_count", steps.token_count},
+  return {{"non_durable_step_count", steps.totals.step_count},
+          {"non_durable_failed_step_count", steps.totals.failed_step_count},
+          {"non_durable_token_count", steps.totals.token_count},
+          {"non_durable_refused_token_count", steps.totals.refused_token_count},
           {"non_durable_seconds",
-           ConvertToSeconds(std::chrono::microseconds(steps.total_microseconds))},
+           ConvertToSeconds(std::chrono::microseconds(steps.totals.total_microseconds))},
           {"non_durable_recent_step", slowest}};
 }
 
@@ -201,13 +203,11 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
     return !link.is_live && members.Contains(GetSender(link.link)) &&
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
-  const auto find_experts = [&](const auto& find_among, bool includes_models) {
-    std::set<int> experts;
-    for (const MachineSet& hosts : ListExpertHostSets(status, includes_models)) {
-      for (const int expert : find_among(config, hosts)) experts.insert(expert);
-    }
-    return experts;
-  };
+  std::set<int> under_replicated_experts;
+  for (const MachineSet& hosts : ListExpertHostSets(status)) {
+    for (const int expert : FindUnderReplicatedExperts(config, hosts))
+      under_replicated_experts.insert(expert);
+  }
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
   return {
       {"cluster_id", fmt::format("{:016x}", status.cluster_id)},
@@ -215,15 +215,15 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"root", status.root},
       {"member_count", members.GetCount()},
       {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
-      {"unhosted_experts", find_experts(FindUnhostedExperts, /*includes_models=*/true)},
-      {"under_replicated_experts",
-       find_experts(FindUnderReplicatedExperts, /*includes_models=*/false)},
+      {"unhosted_experts", FindUnservedExperts(config, status)},
+      {"under_replicated_experts", under_replicated_experts},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_workers", status.slow_workers.ToVector()},
       {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
       {"unresponsive_machines", status.unresponsive_machines.ToVector()},
+      {"storage_error", status.storage_error.empty() ? json() : json(status.storage_error)},
       {"hosts", DescribeHosts(snapshot, status)},
       {"absent_machines", status.absent_machines.ToVector()},
       {"jobs", DescribeJobs(status.jobs)},

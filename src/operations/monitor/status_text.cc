@@ -98,11 +98,16 @@ std::string FormatLimits(const json& document) {
       text += FormatLimit("slowest, step " + GetText(slowest["step"]), slowest);
   }
   const std::uint64_t count = document["non_durable_step_count"];
-  if (count == 0) return text;
-  return fmt::format("{}Steps      {} non-durable, with {} tokens and a mean of {}\n{}", text,
-                     count, GetText(document["non_durable_token_count"]),
-                     FormatSeconds(document["non_durable_seconds"].get<double>() / count),
-                     FormatLimit("a recent non-durable step", document["non_durable_recent_step"]));
+  const std::uint64_t failed_count = document["non_durable_failed_step_count"];
+  if (count + failed_count == 0) return text;
+  const double seconds = document["non_durable_seconds"];
+  return fmt::format(
+      "{}Steps      {} non-durable, with {} tokens and a mean of {}; {} failed, and {} "
+      "tokens refused\n{}",
+      text, count, GetText(document["non_durable_token_count"]),
+      FormatSeconds(count == 0 ? json() : json(seconds / count)), failed_count,
+      GetText(document["non_durable_refused_token_count"]),
+      FormatLimit("a recent non-durable step", document["non_durable_recent_step"]));
 }
 
 std::string FormatPlacement(const json& document) {
@@ -171,7 +176,8 @@ std::string FormatStatusText(const json& document) {
     text += fmt::format("Drained    {}\n", FormatList(document["drained_machines"]));
   }
   if (document["expert_mode"] == "client") {
-    text += fmt::format("Workers    {} absent or paused\n", document["absent_workers"].size());
+    text += fmt::format("Workers    {} absent, paused, blocked or failing\n",
+                        document["absent_workers"].size());
   }
   text += fmt::format("Links      {} degraded, {} down between members\n",
                       document["degraded_links"].size(), document["down_links"].size());

@@ -1,0 +1,173 @@
+"""The router, the status and the placement agree on whether a worker serves."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import hulmesh
+from faulty_workers import (
+    FAULTY_RANK,
+    LOAD_OPTIONS,
+    cause_hidden_fault,
+    exchange_and_check,
+    raise_update_error,
+    start_workers,
+    wait_for_absent_workers,
+)
+from python_support import (
+    assert_refuses_only,
+    assert_results_equal,
+    combine_slot_terms,
+    list_expert_sets,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
+
+
+@pytest.mark.parametrize("fault", ["block", "raise", "update"])
+def test_faulty_worker_is_no_host_until_it_recovers(fault):
+    with start_workers(replicas=2) as (cluster, worker, expert), cluster.connect() as client:
+        cause_hidden_fault(cluster.get_status, worker, expert, client, fault)
+        expert.recover()
+        if fault == "update":
+            worker.set_model_id("v1", lambda: None)
+        wait_until(lambda: exchange_and_check(client) or not cluster.get_status()["absent_workers"])
+
+
+@pytest.mark.parametrize("fault", ["block", "raise", "update"])
+def test_drain_leaves_no_expert_on_only_a_faulty_worker(fault, run_hulmesh):
+    with start_workers(replicas=2) as (cluster, worker, expert), cluster.connect() as client:
+        cause_hidden_fault(cluster.get_status, worker, expert, client, fault)
+        experts = list_expert_sets(client)
+        machine = next(each for each in (2, 1, 0) if experts[each] & experts[FAULTY_RANK])
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, f"--machines={machine}")
+        assert len(set().union(*list_expert_sets(client)[:FAULTY_RANK])) == 16
+        exchange_and_check(client)
+
+
+def test_blocked_worker_delays_no_change_that_gives_it_no_expert(run_hulmesh):
+    with start_workers(replicas=2) as (cluster, worker, expert), cluster.connect() as client:
+        cause_hidden_fault(cluster.get_status, worker, expert, client, "block")
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, f"--machines={FAULTY_RANK}")
+        client.apply_placement([*range(16)] * 2 + [-1] * 32, timeout=30)
+        exchange_and_check(client)
+
+
+@pytest.mark.parametrize("durable", [True, False])
+@pytest.mark.parametrize("fault", ["block", "raise"])
+def test_rebalancer_replaces_a_faulty_only_replica(fault, durable):
+    with (
+        start_workers(rebalance_slots=20) as (cluster, _, expert),
+        cluster.connect([0], durable=durable) as client,
+    ):
+        expert.fault = fault
+
+        def is_served():
+            with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
+                result = client.exchange(make_batches(client, 16), timeout=2, allow_refused=True)
+                return not result[0].refused.any()
+            with contextlib.suppress(hulmesh.StepFailed):
+                client.synchronize()
+            return False
+
+        wait_until(is_served)
+        exchange_and_check(client)
+
+
+@pytest.mark.parametrize("data_threads", [1, 2])
+def test_non_durable_timeout_names_the_worker_and_the_next_step_avoids_it(data_threads):
+    with (
+        start_workers(replicas=2, data_threads=data_threads) as (cluster, _, expert),
+        cluster.connect([1, FAULTY_RANK], durable=False) as client,
+    ):
+        expert.fault = "block"
+        batches = make_batches(client, 3000)
+        with pytest.raises(hulmesh.StepFailed, match=r"workers of ranks \[3\] have not replied"):
+            client.exchange(batches, timeout=8)
+        assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+        assert cluster.get_status()["absent_workers"] == [FAULTY_RANK]
+
+
+@pytest.mark.parametrize("durable", [True, False])
+def test_worker_that_blocks_a_cancelled_step_is_avoided(durable):
+    with (
+        start_workers(replicas=2) as (cluster, _, expert),
+        cluster.connect(durable=durable) as client,
+    ):
+        expert.fault = "block"
+        step = client.submit(make_batches(client, 16))
+        assert expert.is_entered.wait(60)
+        step.cancel()
+        wait_for_absent_workers(cluster, [FAULTY_RANK])
+        with contextlib.suppress(hulmesh.StepFailed):
+            client.synchronize()
+        exchange_and_check(client)
+
+
+def test_client_whose_update_has_raised_supplies_no_term_of_a_two_call_step():
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        cluster.connect([0], world=[0, 1], model_id="v1") as client,
+        cluster.connect([1], world=[0, 1], model_id="v1") as peer,
+        ThreadPoolExecutor() as executor,
+    ):
+        batches = make_batches(client, 100)
+
+        def run_step():
+            peer_step = executor.submit(lambda: combine_slot_terms(peer, peer.dispatch({})))
+            result = combine_slot_terms(client, client.dispatch(batches, allow_refused=True))
+            peer_step.result()
+            return result
+
+        with pytest.raises(FileNotFoundError):
+            peer.set_model_id("v2", raise_update_error)
+        experts = sorted(list_expert_sets(client)[1])
+        assert_refuses_only(run_step()[0], batches[0], experts, run_scaling_expert)
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == experts)
+        peer.set_model_id("v1", lambda: None)
+        assert_results_equal(run_step(), batches, expert_fn=run_scaling_expert)
+        wait_until(lambda: not cluster.get_status()["unhosted_experts"])
+
+
+@pytest.mark.parametrize("is_dead_at_start", [False, True])
+def test_restarted_job_gets_refusals_while_a_replacement_loads(is_dead_at_start):
+    may_load = threading.Event()
+    options = {"model_id": "v1", "expert_fn": run_scaling_expert}
+    with (
+        start_small_cluster("2x2x1", expert_mode="client", allow_faults=True) as cluster,
+        cluster.connect([0, 1, 2], **options),
+        cluster.connect([0], world=[0, 1]) as client,
+        cluster.connect([1], world=[0, 1]) as peer,
+        contextlib.ExitStack() as cleanup,
+    ):
+        batches = make_batches(client, 50)
+
+        def run_step():
+            step = peer.submit({})
+            result = client.exchange(batches, allow_refused=True, timeout=30)
+            step.result()
+            return result
+
+        if not is_dead_at_start:
+            with cluster.connect([FAULTY_RANK], **options):
+                run_step()
+        cluster.inject_fault("kill", machine=FAULTY_RANK)
+        wait_for_member_count(cluster, 3)
+        peer.reject_step("the job starts again")
+        with pytest.raises(hulmesh.StepFailed):
+            client.exchange(batches, allow_refused=True)
+        with contextlib.suppress(hulmesh.StepFailed):
+            peer.synchronize()
+        run_step()
+        cluster.inject_fault("restart", machine=FAULTY_RANK)
+        wait_for_member_count(cluster, 4)
+        loading = LOAD_OPTIONS | {"load_fn": lambda *_: may_load.wait(120)}
+        cleanup.enter_context(cluster.connect([FAULTY_RANK], timeout=3, **options, **loading))
+        cleanup.callback(may_load.set)
+        experts = sorted(list_expert_sets(client)[FAULTY_RANK])
+        assert_refuses_only(run_step()[0], batches[0], experts, run_scaling_expert)
