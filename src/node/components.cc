@@ -2,6 +2,7 @@
 
 #include "control/plane/expert_hosts.h"
 #include "control/plane/suspects.h"
+#include "storage/replication/disk_health.h"
 
 namespace hulmesh {
 namespace {
@@ -175,6 +176,8 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .has_unresponsive_worker = exchange.IsWorkerUnresponsive(),
           .has_failing_experts =
               exchange.IsWorkerFailing() || node_.jobs.GetSessions().HasClientWithoutModel(),
+          .has_full_disk = node_.store->GetDiskHealth().IsFull(),
+          .has_stalled_disk = node_.store->GetDiskHealth().IsHung(),
           .durable_position = node_.store->GetDurablePosition(),
           .are_experts_loaded = load_state.is_loaded,
           .load_error = std::move(load_state.error),

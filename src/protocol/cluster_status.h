@@ -213,15 +213,17 @@ struct ClusterStatus {
   MachineSet absent_machines;  // The deferred machines that have never been members.
   SettingOverrides setting_overrides;
   std::uint64_t load_step_count = 0;  // The `decided_step_count` when the loads were collected.
-  std::string storage_error;  // Says why no durable step can store its copies; else empty.
+  MachineSet full_disks;              // Both as in LinkState.
+  MachineSet stalled_disks;
+  bool has_capacity_failure = false;  // A step since the latest commit has failed with kNoCapacity.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
                  token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
                  layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
-                 etcd_answer_age_seconds, model_groups, failing_hosts, storage_error,
-                 skipped_step_count, sole_holders, placement_wait, non_durable_steps,
-                 absent_machines, setting_overrides, load_step_count)
+                 etcd_answer_age_seconds, model_groups, failing_hosts, full_disks, stalled_disks,
+                 has_capacity_failure, skipped_step_count, sole_holders, placement_wait,
+                 non_durable_steps, absent_machines, setting_overrides, load_step_count)
 };
 
 }  // namespace hulmesh

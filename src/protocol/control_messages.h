@@ -75,8 +75,8 @@ struct LinkState {
   HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
                  has_busy_worker, has_unresponsive_worker, has_failing_experts, has_full_disk,
                  has_stalled_disk, silent_ports, suspected_ports, held_down_ports, probation_ports,
-                 unresponsive_ports, slow_backlog_ports, capacities, forwarding_capacity, compute_load, loss_epochs,
-                 host, fenced_hosts)
+                 unresponsive_ports, slow_backlog_ports, capacities, forwarding_capacity,
+                 compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

@@ -27,6 +27,9 @@ inline constexpr std::size_t kMaxTextBytes = 1024;
 // The clients that have the rank of one machine.
 inline constexpr std::size_t kMaxClientCount = 256;
 
+// With less free space, the status reports a disk.
+inline constexpr std::uint64_t kLowDiskBytes = 256 << 20;
+
 // A link or a client that is silent for this long, plus an allowance for delays, has failed.
 inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(700);
 // A process that shows that it runs, but sends no message for this long, has hung.

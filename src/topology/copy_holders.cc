@@ -139,6 +139,15 @@ std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const Mach
   return holders;
 }
 
+std::optional<std::string> DescribeMissingSecondMachine(const ClusterConfig& config,
+                                                        const MachineSet& members) {
+  if (config.copy_count == 1 || config.GetMachineCount() == 1 || members.GetCount() != 1)
+    return std::nullopt;
+  return fmt::format(
+      "1 of {} machines is left, and --copies={} needs a second one to store the results",
+      config.GetMachineCount(), config.copy_count);
+}
+
 std::optional<std::string> DescribeMissingFailureDomain(const ClusterConfig& config,
                                                         const MachineSet& members,
                                                         const MachineSet& out_of_service) {

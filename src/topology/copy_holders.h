@@ -29,6 +29,10 @@ namespace hulmesh {
 [[nodiscard]] std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config,
                                                           MachineId rank);
 
+// Returns why no step may commit, if `members` are too few for a second copy.
+[[nodiscard]] std::optional<std::string> DescribeMissingSecondMachine(const ClusterConfig& config,
+                                                                      const MachineSet& members);
+
 // Returns why `members` cannot store a result in two racks, or on two hosts, although several are
 // in service, and the remedy. No step may commit then. `out_of_service` has the drained machines,
 // and the deferred ones that have never joined.

@@ -268,15 +268,8 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
 bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Time report_time) {
   const Registry& state = proposal_.GetState();
   const std::uint16_t layer = report.shape.value_or(CallShape{}).layer;
-  if (config_.copy_count > 1 && config_.GetMachineCount() > 1 && state.members.GetCount() < 2) {
-    return ProposeFailure(
-        job, layer,
-        {FailureCode::kTooFewMachines,
-         fmt::format(
-             "1 of {} machines is left, and --copies={} needs a second one to store the results",
-             config_.GetMachineCount(), config_.copy_count)},
-        false);
-  }
+  if (std::optional<std::string> cause = DescribeMissingSecondMachine(config_, state.members))
+    return ProposeFailure(job, layer, {FailureCode::kTooFewMachines, std::move(*cause)}, false);
   commit_start_time_ = now_;
   StepTiming timing = report.timing;
   timing.AddElapsedTime(now_ - report_time);

@@ -28,6 +28,15 @@ std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
   return steps;
 }
 
+void AddDisks(const ClusterState& state, const std::deque<Outcome>& outcomes,
+              ClusterStatus& status) {
+  status.full_disks = state.link_states.SelectMachines(status.members, &LinkState::has_full_disk);
+  status.stalled_disks =
+      state.link_states.SelectMachines(status.members, &LinkState::has_stalled_disk);
+  for (auto outcome = outcomes.rbegin(); outcome != outcomes.rend() && outcome->failure; ++outcome)
+    status.has_capacity_failure |= outcome->failure->code == FailureCode::kNoCapacity;
+}
+
 void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telemetry,
               ClusterStatus& status) {
   std::vector<LinkLoad> link_loads(state.view.link_capacities.size());
@@ -93,6 +102,7 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                                    model.has_mismatched_job});
   }
   if (HasJobWithoutWorkers(registry)) status.model_groups.push_back({.needs_all_experts = true});
+  AddDisks(state, replica.GetRecentOutcomes(), status);
   AddLoads(state, telemetry, status);
   environment.AddStatus(status);
   // The counts include the copies on the suspected machines.

@@ -1,9 +1,13 @@
 #include "operations/monitor/diagnosis.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 #include <set>
 
+#include "storage/replication/holder_policy.h"
+#include "topology/copy_holders.h"
 #include "topology/redundancy_rule.h"
 
 namespace hulmesh {
@@ -118,6 +122,38 @@ std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
   return FindExperts(config, machines, [&](const auto& hosts) {
     return !hosts.empty() && !rule.IsSatisfiedBy(hosts);
   });
+}
+
+bool CanStoreCopies(const ClusterConfig& config, const ClusterStatus& status,
+                    const MachineSet& members, const MachineSet& failed_disks) {
+  if (failed_disks.IsEmpty()) return true;
+  HolderPolicy policy(config);
+  policy.SetMembers(members, status.drained,
+                    MachineSet::MakeFull(config.GetMachineCount()) - status.absent_machines);
+  const std::vector<MachineId> candidates = members.ToVector();
+  for (std::vector<MachineId> holders; !policy.IsSufficient(holders);) {
+    const std::optional<MachineId> holder =
+        policy.SelectHolder(holders, {}, candidates, {failed_disks});
+    if (!holder) return false;
+    holders.push_back(*holder);
+  }
+  return true;
+}
+
+std::optional<std::string> DescribeStorageError(const ClusterConfig& config,
+                                                const ClusterStatus& status) {
+  if (auto cause = DescribeMissingFailureDomain(config, status.members,
+                                                status.drained | status.absent_machines))
+    return cause;
+  if (auto cause = DescribeMissingSecondMachine(config, status.members)) return cause;
+  // A full disk is no fault while the release of received results makes room for each step.
+  const MachineSet failed_disks =
+      status.stalled_disks | (status.has_capacity_failure ? status.full_disks : MachineSet());
+  if (CanStoreCopies(config, status, status.members, failed_disks)) return std::nullopt;
+  return fmt::format(
+      "the disks of machines {} are full or do not sync, and the others do not "
+      "suffice for --copies={}",
+      failed_disks.ToString(), config.copy_count);
 }
 
 std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,

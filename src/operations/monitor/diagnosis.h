@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "protocol/cluster_status.h"
@@ -33,6 +34,15 @@ namespace hulmesh {
 // Returns the experts that have a host among `machines`, but fewer than --min-replicas requires.
 [[nodiscard]] std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
                                                           const MachineSet& machines);
+
+// Returns whether the sources find enough holders for a result among `members`, without
+// `failed_disks`.
+[[nodiscard]] bool CanStoreCopies(const ClusterConfig& config, const ClusterStatus& status,
+                                  const MachineSet& members, const MachineSet& failed_disks);
+
+// Returns why no durable step can store its copies now, if so.
+[[nodiscard]] std::optional<std::string> DescribeStorageError(const ClusterConfig& config,
+                                                              const ClusterStatus& status);
 
 // Estimates the ideal switch's time for the latest step from its expert counts. It assumes equal
 // batches, independent choices of experts and replicas that share by their ports' rates. Returns

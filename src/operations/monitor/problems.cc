@@ -4,13 +4,14 @@
 
 #include <array>
 
+#include "protocol/limits.h"
+
 namespace hulmesh {
 namespace {
 
 using nlohmann::json;
 
 constexpr std::size_t kMaxListedCount = 12;
-constexpr double kLowDiskBytes = 256 << 20;
 constexpr double kBlockedPlacementSeconds = 10;
 
 // Each function returns an empty string if the problem is absent.

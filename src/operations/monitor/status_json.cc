@@ -208,6 +208,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
     for (const int expert : FindUnderReplicatedExperts(config, hosts))
       under_replicated_experts.insert(expert);
   }
+  const std::optional<std::string> storage_error = DescribeStorageError(config, status);
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
   return {
       {"cluster_id", fmt::format("{:016x}", status.cluster_id)},
@@ -223,7 +224,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
       {"unresponsive_machines", status.unresponsive_machines.ToVector()},
-      {"storage_error", status.storage_error.empty() ? json() : json(status.storage_error)},
+      {"storage_error", storage_error ? json(*storage_error) : json()},
       {"hosts", DescribeHosts(snapshot, status)},
       {"absent_machines", status.absent_machines.ToVector()},
       {"jobs", DescribeJobs(status.jobs)},

@@ -59,8 +59,8 @@ MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus&
   }
   if (2 * remaining.GetCount() < status.members.GetCount()) {
     effects.emplace_back("fewer than half of the members remain, so no step commits");
-  } else if (remaining.GetCount() == 1 && remaining != status.members &&
-             snapshot.config.copy_count > 1) {
+  } else if (remaining != status.members &&
+             DescribeMissingSecondMachine(snapshot.config, remaining)) {
     effects.push_back(fmt::format("one member remains, so with --copies={} no step commits",
                                   snapshot.config.copy_count));
   } else if (remaining != status.members &&
@@ -68,6 +68,12 @@ MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus&
                                           status.drained | status.absent_machines)) {
     effects.emplace_back(
         "one rack or host remains, so no step commits unless the others are drained");
+  } else if (const MachineSet disks = status.full_disks | status.stalled_disks;
+             CanStoreCopies(snapshot.config, status, status.members, disks) &&
+             !CanStoreCopies(snapshot.config, status, remaining, disks)) {
+    effects.push_back(
+        fmt::format("the disks of machines {} are full or do not sync, so no step commits",
+                    (disks & remaining).ToString()));
   }
   const std::set<int> experts = FindLastHostedExperts(snapshot.config, status, remaining);
   if (!experts.empty()) {

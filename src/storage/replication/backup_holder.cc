@@ -314,6 +314,7 @@ void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {
   DropRows(copy);
   copy.is_refused = true;
   ResultLog& log = store_.GetLog();
+  if (!log.IsAllocating()) health_.MarkFull(copy.row_count);
   peers_.SendBackupMessage(
       copy.rank, log.IsAllocating()
                      ? BackupReply{id, BackupStatus::kDiskSlow}

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/limits.h"
+
 namespace hulmesh {
 namespace {
 
 constexpr Duration kMaxQuarantineTime = std::chrono::minutes(2);
 // A healthy disk must sync this much within kSlowSyncTime.
 constexpr std::size_t kMaxProbeBytes = 4 << 20;
+constexpr Duration kHungSyncTime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -20,6 +23,18 @@ void DiskHealth::MarkSlow(std::uint32_t row_count) {
   probe_time_ = now_ + quarantine_time_;
   probe_row_count_ =
       std::max<std::size_t>(1, std::min<std::size_t>(row_count, kMaxProbeBytes / row_bytes_));
+}
+
+bool DiskHealth::IsHung() const { return now_ >= store_.GetLog().GetSyncDeadline(kHungSyncTime); }
+
+void DiskHealth::MarkFull(std::uint32_t row_count) {
+  refused_bytes_ = std::min(store_.GetRequiredBytes(row_count), kLowDiskBytes);
+  CheckSpace();
+}
+
+void DiskHealth::CheckSpace() {
+  space_check_time_ = now_ + kMaxStatusAge;
+  if (store_.GetLog().GetAvailableBytes() >= refused_bytes_) refused_bytes_ = 0;
 }
 
 std::optional<SyncTicket> DiskHealth::WriteProbe(std::uint32_t row_count) {
@@ -37,6 +52,7 @@ std::optional<SyncTicket> DiskHealth::WriteProbe(std::uint32_t row_count) {
 
 void DiskHealth::Poll(Time now) {
   now_ = now;
+  if (IsFull() && now >= space_check_time_) CheckSpace();
   if (now >= GetProbeTime()) StartProbe();
   if (!probe_ || !store_.GetLog().IsSynced(probe_->ticket)) return;
   is_slow_ = now - probe_->start_time >= kSlowSyncTime;

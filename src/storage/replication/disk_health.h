@@ -26,6 +26,12 @@ class DiskHealth {
   [[nodiscard]] bool IsStalled() const {
     return now_ >= store_.GetLog().GetSyncDeadline(kDiskTimeout);
   }
+  // True while a sync has lasted so long that steps fail. Only the status uses this and IsFull.
+  [[nodiscard]] bool IsHung() const;
+  // A copy of `row_count` rows was refused for lack of space.
+  void MarkFull(std::uint32_t row_count);
+  // True while the latest such copy does not fit, and less than kLowDiskBytes are free.
+  [[nodiscard]] bool IsFull() const { return refused_bytes_ > 0; }
   // Writes a dummy copy of `row_count` rows, or none on a full disk, and requests its sync. Returns
   // std::nullopt while the log waits for a file; try again after kSlowSyncTime.
   [[nodiscard]] std::optional<SyncTicket> WriteProbe(std::uint32_t row_count);
@@ -40,6 +46,7 @@ class DiskHealth {
 
   [[nodiscard]] Time GetProbeTime() const;
   void StartProbe();
+  void CheckSpace();
 
   CopyStore& store_;
   const std::size_t row_bytes_;
@@ -49,6 +56,8 @@ class DiskHealth {
   Duration quarantine_time_{};  // Grows with each relapse.
   Time probe_time_{};           // Of the next probe, or of the one that has succeeded.
   std::optional<Probe> probe_;
+  std::uint64_t refused_bytes_ = 0;  // 0 unless the disk is full.
+  Time space_check_time_{};
 };
 
 }  // namespace hulmesh

@@ -228,6 +228,7 @@ class ReplicatedResultStore final : public ResultStore {
     return root_service_.FindSoleHolders();
   }
   [[nodiscard]] MachineSet GetSlowDisks() const override { return root_service_.GetSlowDisks(); }
+  [[nodiscard]] const DiskHealth& GetDiskHealth() const override { return health_; }
   [[nodiscard]] bool IsEtcdShortOfSpace() const override {
     return root_service_.IsEtcdShortOfSpace();
   }

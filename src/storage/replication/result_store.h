@@ -17,6 +17,8 @@
 
 namespace hulmesh {
 
+class DiskHealth;
+
 // Stores this machine's results and its copies of other machines' results, and runs backup,
 // retention, repair and fetch. Throws IoError if the disk fails or belongs to another cluster, and
 // CorruptData for a malformed message. Not thread-safe.
@@ -72,6 +74,7 @@ class ResultStore : public ResultWriter {
   [[nodiscard]] virtual std::optional<MachineSet> FindSoleHolders() const = 0;
   // On the root: returns the machines whose disks have recently delayed a step.
   [[nodiscard]] virtual MachineSet GetSlowDisks() const = 0;
+  [[nodiscard]] virtual const DiskHealth& GetDiskHealth() const = 0;
   // On the root: returns whether a member has reported Disk::IsEtcdShortOfSpace.
   [[nodiscard]] virtual bool IsEtcdShortOfSpace() const = 0;
   // Returns a position up to which this machine no longer needs the log to identify its copies,
