@@ -29,6 +29,10 @@ A matrix is now refused if its columns' sums are closer than its rows', and eith
 PL120: that rule compared the extreme sums. So one layer with fewer tokens hid a transposition with few experts, and had an ordinary matrix with many layers refused. It now compares quartiles.
 A matrix with no more rows than columns is refused if its columns' spread is under a quarter of its rows'. `--layers` decides too. If most layers' sums differ as much as the experts', the shape is inherently ambiguous.
 
+Two more readings were taken silently: ids from 1 with one absent expert, and a transposed matrix whose layers were divided by their maxima. The rules now ask for evidence instead of suspecting one case.
+Records need `--experts` unless every id up to the highest has a line, and a matrix with more rows than columns needs it unless its rows have equal sums.
+A file cannot show that only its last experts are absent, and a wide matrix without equal sums is still read as `[layers, experts]`.
+
 ## Test
 
 `test_invalid_counts_file_names_the_cause` and `test_counts_table_gives_most_replicas_to_its_hot_experts` in `tests/placement/test_place.py`.

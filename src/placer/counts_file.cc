@@ -24,6 +24,7 @@ constexpr const char* kCountsKey = "logical_count";
 constexpr std::size_t kMaxAxisCount = 3;
 constexpr std::size_t kMinPlacementExpertCount = 16;
 constexpr double kMinWideSpreadRatio = 4;
+constexpr double kMaxEqualSumSpread = 0.01;
 
 Json SelectCounts(Json document, const std::string& name) {
   if (!document.is_object()) return document;
@@ -157,6 +158,11 @@ void RejectTransposedCounts(const ExpertCounts& counts, const CountsShape& shape
           "{}: the {} columns have more similar sums than the {} rows, so each column may be a "
           "layer; transpose the counts, or pass --experts={} if each row is a layer",
           name, column_sums.size(), row_sums.size(), column_sums.size());
+  Require(has_known_shape || row_sums.size() <= column_sums.size() ||
+              ComputeSpread(row_sums) <= kMaxEqualSumSpread,
+          "{}: the {} rows have unequal sums and outnumber the {} columns, so each column may be a "
+          "layer; transpose the counts, or pass --experts={} if each row is a layer",
+          name, row_sums.size(), column_sums.size(), column_sums.size());
 }
 
 // Dense layers have no load. They come first, or alternate with the MoE layers.

@@ -82,10 +82,14 @@ nlohmann::json SumCountsRecords(const std::vector<TableRow>& table, const Counts
     counts[layer].resize(column_count);
     counts[layer][expert] += count;
   }
-  Require(expert_count || experts.contains(0) || experts.size() + 1 != column_count,
+  Require(expert_count || experts.empty() || experts.contains(0),
           "{}: no line has expert_id=0, so the ids may start at 1; subtract 1 from them, or pass "
           "--experts if expert 0 has no load",
           header.location);
+  Require(expert_count || experts.size() == column_count,
+          "{}: only {} of the ids below {} have a line, so higher ones may be absent too; pass the "
+          "model's number of experts as --experts",
+          header.location, experts.size(), column_count);
   for (std::vector<double>& row : counts) row.resize(column_count);
   return counts;
 }

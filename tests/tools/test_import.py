@@ -252,6 +252,7 @@ SGLANG_CHAT_CAPTURE = json.dumps(make_sglang_chat_response(make_routes(3, 61))).
         ("trace", SGLANG_CAPTURE, [], "--model-layers"),
         ("trace", SGLANG_CAPTURE, ["--model-layers", 58, "--top-k", TOP_K], "includes dense"),
         ("trace", SGLANG_CAPTURE, ["--model-layers", 61, "--top-k", 2], "would have 6 tokens"),
+        ("trace", SGLANG_CAPTURE, ["--model-layers", 183, "--top-k", TOP_K], "fits the 3 routed"),
         ("trace", SGLANG_CHAT_CAPTURE, ["--model-layers", 61, "--top-k", 2], "would have 6 tokens"),
         ("trace", encode_npy(np.ones((4, 2, 8), np.float32)), [], "'<f4'; expected an integer"),
         ("trace", b'{"routed_experts": [[[1, 2.5]]]}', [], "found 2.5"),

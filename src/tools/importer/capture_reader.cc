@@ -282,8 +282,17 @@ void CaptureReader::AppendRawArray(std::string_view bytes, const std::string& na
           "{} would have {} tokens with --model-layers {} and --top-k {}, but prompt_tokens and "
           "completion_tokens add up to {}; check both options against the model",
           name, bytes.size() / token_bytes, layer_count, top_k, max_token_count);
+  // A whole capture has all tokens but the last. One that starts later has fewer.
+  const std::size_t id_count = bytes.size() / sizeof(Element);
+  const std::size_t whole_token_count = max_token_count - 1;
+  Require(id_count == 0 || bytes.size() / token_bytes >= whole_token_count ||
+              id_count % whole_token_count != 0,
+          "{} would have {} tokens with --model-layers {} and --top-k {}, but its size fits the {} "
+          "routed tokens of prompt_tokens and completion_tokens; check both options against the "
+          "model, or remove those counts if the capture starts later",
+          name, bytes.size() / token_bytes, layer_count, top_k, whole_token_count);
   const auto* element = reinterpret_cast<const std::uint8_t*>(bytes.data());
-  for (std::size_t row = 0; row < bytes.size() / sizeof(Element) / top_k; ++row) {
+  for (std::size_t row = 0; row < id_count / top_k; ++row) {
     std::vector<ExpertId>& ids =
         GetLayer(static_cast<std::int64_t>(row % layer_count), layer_count, top_k, name);
     for (std::size_t slot = 0; slot < top_k; ++slot, element += sizeof(Element)) {
