@@ -19,11 +19,14 @@ At a further drain, the saved placement is replaced unless the earlier drains ex
 of the machines that are already drained. Only a drained machine's worker gets experts without a callback. Replacing it at each drain would keep the
 temporary replicas of overlapping drains for good.
 
+That rule inferred a change's origin from its rows, so it still reverted an operator's replicas of a drained machine's experts. The log names the requests of `drain` and `undrain`, and now any other request replaces the saved placement.
+The temporary replicas of an earlier drain then stay.
+
 ## Cost
 
-The snapshot has the drained machines as a trailing field. A change that only gives the drained machines' experts to workers that can load them is still reverted.
+The snapshot has the drained machines as a trailing field.
 
 ## Test
 
 `test_undrain_keeps_a_placement_from_between_two_drains` and `test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in
-`tests/operations/test_drain_safety.py`.
+`tests/operations/test_drain_safety.py`; `test_undrain_keeps_replicas_that_were_added_for_another_drained_machine` in `tests/placement/test_static_workers.py`.

@@ -108,6 +108,28 @@ def test_undrain_restores_worker_that_started_with_additional_experts(cluster, r
             assert client.get_placement() == [INITIAL_SLOTS]
 
 
+def test_explicit_placement_gives_no_other_expert_to_a_worker_without_a_callback(cluster):
+    with connect_other_workers(cluster) as client, connect_static_worker(cluster, [0, 1]):
+        check_tokens(cluster)
+        with pytest.raises(hulmesh.Error, match=r"ranks \[0\] cannot load"):
+            client.apply_placement([[0, 2, *OTHER_SLOTS]])
+        assert client.get_placement() == [INITIAL_SLOTS]
+        for slots in ([0, -1], [0, 1]):
+            client.apply_placement([[*slots, *OTHER_SLOTS]])
+            check_tokens(cluster)
+
+
+def test_undrain_keeps_replicas_that_were_added_for_another_drained_machine(cluster, run_command):
+    with cluster.connect([]) as client:
+        client.apply_placement([list(range(8))])
+        run_command("drain", 7)
+        client.apply_placement([[0, -1, 1, 7, 2, 7, 3, 7, 4, -1, 5, -1, 6, -1, -1, -1]])
+        expected = list_expert_sets(client)
+        run_command("drain", 0)
+        run_command("undrain", 0)
+        assert list_expert_sets(client) == expected
+
+
 def test_worker_is_rejected_if_its_absent_machine_has_got_other_experts(cluster, run_command):
     with connect_other_workers(cluster) as client:
         # Only machine 0 has experts 0 and 1, so `undrain` cannot omit them.

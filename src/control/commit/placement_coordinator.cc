@@ -170,14 +170,12 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
 }
 
 void PlacementCoordinator::ProposeSwitch(std::vector<LogEntry>& entries) {
-  const PlacementTable& table = registry_.placements;
-  if (table.IsPreparationComputed()) {
-    // The registry has that worker's experts only after this batch.
-    if (std::ranges::any_of(entries, AttachesWorkerWithoutCallback)) return;
-    if (std::string error = RejectMissingWeights(); !error.empty()) {
-      entries.emplace_back(PlacementAbandoned{table.GetPreparation().request_id, std::move(error)});
-      return;
-    }
+  // The registry has that worker's experts only after this batch.
+  if (std::ranges::any_of(entries, AttachesWorkerWithoutCallback)) return;
+  if (std::string error = RejectMissingWeights(); !error.empty()) {
+    entries.emplace_back(
+        PlacementAbandoned{registry_.placements.GetPreparation().request_id, std::move(error)});
+    return;
   }
   entries.emplace_back(PlacementSwitched{});
 }
@@ -194,7 +192,7 @@ std::string PlacementCoordinator::RejectMissingWeights() {
   RecordFailedHosts(MachineRanges(hosts));
   return fmt::format(
       "the workers of ranks {} cannot load their new experts: they have started with others, and "
-      "have no load_fn or placement_fn",
+      "have no load_fn or placement_fn. A worker with all weights can pass an empty placement_fn",
       hosts.ToString());
 }
 

@@ -30,7 +30,7 @@ class PlacementChangeTest : public testing::Test, public TestCluster {
   // All machines have a worker, and that of machine 3 dies while it loads `reversed_rows_`.
   void LoseWorkerDuringLoad(const std::function<void()>& send_request) {
     UpdateConfig([](ClusterConfig& each) { each.expert_mode = ExpertMode::kClient; });
-    AttachClient({.id = 1, .serves_experts = true});
+    AttachClient({.id = 1, .serves_experts = true, .expert_slot_count = kCallbackSlotCount});
     machines[3]->facts.are_experts_loaded = false;
     RunFor(1s);
     send_request();
@@ -155,7 +155,9 @@ TEST_F(PlacementChangeTest, AbandonsComputedChangeThatTakesTheLastReplicaOfOneMo
 TEST_F(PlacementChangeTest, ExplicitChangeAwaitsTheNewHostsWorkerIfItDiesDuringItsLoad) {
   LoseWorkerDuringLoad([&] { SendRequest(reversed_rows_); });
   const MachineRanges world(MachineSet::MakeFull(4));
-  due_entries = {ClientAttached{1, {.id = 1, .serves_experts = true}, 2, world, world}};
+  const ClientDescription worker{
+      .id = 1, .serves_experts = true, .expert_slot_count = kCallbackSlotCount};
+  due_entries = {ClientAttached{1, worker, 2, world, world}};
   machines[3]->facts.has_available_worker = true;
   EXPECT_EQ(WaitForReply(), "");
 }

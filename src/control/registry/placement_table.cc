@@ -91,22 +91,19 @@ void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& w
     has_only_drain_changes = true;
   } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
     const auto original = BuildPlacementBeforeDrain();
-    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
+    if (!has_only_drain_changes || HasUnrelatedChange(*original, workers))
+      UpdateRowsBeforeDrain(*original);
   }
   drained_machines = drained;
 }
 
 // A drain gives its machines' experts to workers that can load them, where each may displace one
-// redundant replica. It does the same for the experts of absent hosts, which the log does not
-// identify, so those are explained only if no other request has changed the placement.
+// redundant replica. `undrain --keep-placement` leaves a difference without any request.
 bool PlacementTable::HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const {
   const int machine_count = config_->GetMachineCount();
   const Placement* const current = current_.placement.get();
   const std::size_t row_count = std::max(original.GetRows().size(), current->GetRows().size());
-  std::vector<HostLists> drained_hosts(row_count);
-  for (std::size_t row = 0; row < row_count; ++row)
-    drained_hosts[row] = original.ListLiveHosts(static_cast<int>(row), drained_machines);
   const MachineSet assigned_machines = workers.GetAssignedMachines();
   for (const MachineId machine :
        (MachineSet::MakeFull(machine_count) - drained_machines).ToVector()) {
@@ -117,12 +114,8 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
     for (std::size_t row = 0; row < row_count; ++row) {
       const std::vector<ExpertId>& old_experts = old_rows[row % old_rows.size()];
       const std::vector<ExpertId>& new_experts = new_rows[row % new_rows.size()];
-      const auto is_explained = [&](ExpertId expert) {
-        return std::ranges::binary_search(old_experts, expert) ||
-               (can_load && (has_only_drain_changes || !drained_hosts[row][expert].empty()));
-      };
       if (new_experts.size() < old_experts.size() ||
-          !std::ranges::all_of(new_experts, is_explained))
+          (!can_load && !std::ranges::includes(old_experts, new_experts)))
         return true;
     }
   }

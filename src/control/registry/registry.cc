@@ -113,11 +113,6 @@ struct EntryApplier {
     registry.format1_step_count = entry.decided_step_count;
     registry.placements.ApplyEntry(entry, registry.position);
   }
-  void operator()(const PlacementSwitched& entry) const {
-    const bool is_explicit = !registry.placements.IsPreparationComputed();
-    registry.placements.ApplyEntry(entry, registry.position);
-    if (is_explicit) registry.static_experts.AddCurrentExperts(registry.placements);
-  }
   template <typename PlacementEntry>
   void operator()(const PlacementEntry& entry) const {
     registry.placements.ApplyEntry(entry, registry.position);

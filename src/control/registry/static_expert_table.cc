@@ -68,16 +68,6 @@ void StaticExpertTable::AddWorker(ClientId client, const MachineSet& machines,
   }
 }
 
-void StaticExpertTable::AddCurrentExperts(const PlacementTable& placements) {
-  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
-    if (workers_[machine].client == 0) continue;
-    PlacementRows& loaded = workers_[machine].experts;
-    const PlacementRows added = ListHostedExperts(
-        std::array{placements.GetCurrent().placement.get()}, machine, placements.GetMachineCount());
-    loaded = CombineExperts(loaded, added, std::ranges::set_union);
-  }
-}
-
 void StaticExpertTable::SetDraining(const MachineSet& drained, const PlacementTable& placements) {
   reassigned_machines_ = reassigned_machines_ & drained;
   for (const MachineId machine : (placements.drained_machines - drained).ToVector()) {

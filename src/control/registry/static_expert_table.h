@@ -7,7 +7,7 @@
 namespace hulmesh {
 
 // The experts whose weights each worker without a callback has, as a function of the log: those of
-// its machine at its first attachment, and those that explicit placements have assigned since. On a
+// its machine at its first attachment. On a
 // drained machine without experts, it has those that the machine had at its drain and that
 // `undrain` restores. The two differ after overlapping drains, and it may have started for either.
 class StaticExpertTable {
@@ -22,8 +22,6 @@ class StaticExpertTable {
                                                    const MachineSet& members) const;
 
   void AddWorker(ClientId client, const MachineSet& machines, const PlacementTable& placements);
-  // Called after the switch to an explicit placement.
-  void AddCurrentExperts(const PlacementTable& placements);
   // Must precede PlacementTable::SetDraining.
   void SetDraining(const MachineSet& drained, const PlacementTable& placements);
 
