@@ -20,7 +20,9 @@ class EtcdCall {
   EtcdCall(EtcdSender send_request, std::uint64_t first_request_id)
       : send_request_(std::move(send_request)), next_request_id_(first_request_id) {}
 
-  void Start(EtcdRequest request, Time now);
+  // A request with large values is repeated later. So is one with `max_response_bytes`, unless its
+  // attempt has failed.
+  void Start(EtcdRequest request, Time now, std::size_t max_response_bytes = 0);
   // Forgets the transaction, which may still apply.
   void Abandon() { request_.reset(); }
   // Returns true, and ends the call, if `response` is a definite answer to any of its attempts.
@@ -37,7 +39,9 @@ class EtcdCall {
   std::uint64_t next_request_id_;
   std::uint64_t first_attempt_id_ = 0;
   Time start_time_{};
+  Time attempt_time_{};
   Time retry_time_{};
+  std::size_t max_response_bytes_ = 0;
 };
 
 }  // namespace hulmesh

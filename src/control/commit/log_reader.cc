@@ -11,6 +11,9 @@ namespace {
 // Keys in one response.
 constexpr std::uint32_t kMaxBatchCount = 1024;
 constexpr std::uint32_t kMaxSnapshotPartCount = 4;
+// etcd limits a response by keys, so the limit follows the size of the batches so far.
+constexpr std::size_t kMaxPageBytes = 4 << 20;
+constexpr std::uint32_t kPageGrowthFactor = 8;
 
 }  // namespace
 
@@ -32,9 +35,16 @@ EtcdRequest LogReader::MakeRequest() const {
     return request;
   }
   request.reads.push_back(MakeKeyRange(KeySpace::kLog, GetPosition(), UINT64_MAX));
-  request.reads.back().limit = kMaxBatchCount;
+  request.reads.back().limit = page_batch_count_;
   if (GetPosition() == 0) std::ranges::copy(ListFormat1Keys(), std::back_inserter(request.reads));
   return request;
+}
+
+std::size_t LogReader::GetMaxResponseBytes() const {
+  const std::size_t key_count = snapshot_position_ != 0 ? kMaxSnapshotPartCount : page_batch_count_;
+  // The batches that accompanied the snapshot's parts are no larger than those.
+  return std::min<std::size_t>(key_count * limits_.max_batch_bytes,
+                               head_.bytes_since_snapshot + head_.snapshot_bytes);
 }
 
 bool LogReader::HandleResponse(const EtcdResponse& response) {
@@ -87,7 +97,9 @@ void LogReader::ApplyBatches(std::span<const KeyValue> batches) {
                  "etcd has a head at position={}, but no batch at position={}",
                  head_.cursor.position, GetPosition());
   if (GetPosition() == 0) scratch_ = std::make_unique<ScratchReplica>(config_, limits_);
+  std::size_t max_batch_bytes = 1;
   for (const KeyValue& entry : batches) {
+    max_batch_bytes = std::max(max_batch_bytes, entry.value.size());
     if (!scratch_) {
       consumer_.AdoptBatch(entry.value);
     } else if (const auto batch = Decode<LogBatch>(entry.value);
@@ -95,6 +107,9 @@ void LogReader::ApplyBatches(std::span<const KeyValue> batches) {
       scratch_->replica.ApplyBatch(batch, entry.value, [](const Outcome& /*outcome*/) {});
     }
   }
+  page_batch_count_ =
+      std::clamp<std::size_t>(kMaxPageBytes / max_batch_bytes, 1,
+                              std::min(kPageGrowthFactor * page_batch_count_, kMaxBatchCount));
 }
 
 }  // namespace hulmesh

@@ -28,6 +28,8 @@ class LogReader {
       : config_(config), limits_(limits), replica_(replica), consumer_(consumer), seen_(seen) {}
 
   [[nodiscard]] EtcdRequest MakeRequest() const;
+  // Returns about the largest answer to that request, or 0 before the first answer.
+  [[nodiscard]] std::size_t GetMaxResponseBytes() const;
   // Takes the answer to the latest request, and returns true if the read is complete. Throws Error
   // if etcd contradicts `seen` or holds an unknown format.
   [[nodiscard]] bool HandleResponse(const EtcdResponse& response);
@@ -63,6 +65,7 @@ class LogReader {
   std::unique_ptr<ScratchReplica> scratch_;
   LogPosition snapshot_position_ = 0;  // Of the snapshot that is being read, or 0.
   Bytes snapshot_;
+  std::uint32_t page_batch_count_ = 2;
 };
 
 }  // namespace hulmesh

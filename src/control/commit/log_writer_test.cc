@@ -107,5 +107,25 @@ TEST_F(LogWriterTest, RecoveryOvertakesTheLostEntriesAndKeepsTheSettings) {
   EXPECT_TRUE(successor.WriteEpoch());
 }
 
+TEST(LogReaderTest, PagesOfLargeBatchesAreBoundedInBytes) {
+  constexpr LogLimits kLargeLimits{.snapshot_interval_bytes = SIZE_MAX};
+  KeyValueStore store;
+  Process process(store, 1);
+  process.writer.emplace(kLargeLimits, process.replica, 1, process.head, Bytes());
+  ASSERT_TRUE(process.WriteEpoch());
+  for (int index = 0; index < 40; ++index)
+    ASSERT_TRUE(process.WriteEntry(PlacementAbandoned{1, std::string(1 << 20, 'x')}));
+  KeyValueStore empty_store;
+  Process successor(empty_store, 2);
+  LogReader reader(successor.config, kLargeLimits, successor.replica, successor, {});
+  for (bool is_complete = false; !is_complete;) {
+    const EtcdResponse response = store.ApplyRequest(reader.MakeRequest());
+    EXPECT_LE(response.values.size(), 5);
+    is_complete = reader.HandleResponse(response);
+  }
+  EXPECT_EQ(successor.replica.GetCursor(), process.replica.GetCursor());
+  EXPECT_GE(reader.GetMaxResponseBytes(), 3 << 20);
+}
+
 }  // namespace
 }  // namespace hulmesh

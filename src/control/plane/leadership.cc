@@ -189,7 +189,8 @@ void Leadership::HandleEtcdResponse(const EtcdResponse& response) {
     return encoded_batch ? HandleWrite(*encoded_batch) : HandleFailedWrite(response);
   }
   if (!reader_) return;
-  if (!reader_->HandleResponse(response)) return etcd_call_.Start(reader_->MakeRequest(), now_);
+  if (!reader_->HandleResponse(response))
+    return etcd_call_.Start(reader_->MakeRequest(), now_, reader_->GetMaxResponseBytes());
   HandleRead(*reader_);
   reader_.reset();
 }
