@@ -22,8 +22,9 @@ void RunInParallel(std::size_t count, const std::function<void(std::size_t index
   };
   const std::size_t thread_count = std::min<std::size_t>(count, GetAvailableCpuCount());
   std::vector<std::future<void>> workers;
+  // With this policy, a worker for which no thread can be created runs in its `get`.
   for (std::size_t index = 1; index < thread_count; ++index) {
-    workers.push_back(std::async(std::launch::async, run_worker));
+    workers.push_back(std::async(std::launch::async | std::launch::deferred, run_worker));
   }
   run_worker();
   for (std::future<void>& worker : workers) worker.get();

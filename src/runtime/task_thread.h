@@ -9,17 +9,17 @@
 
 namespace hulmesh {
 
-// Runs tasks in order on one thread, which starts with the first. The destructor waits for all.
+// Runs tasks in order on one thread, which starts at once, so that a task needs no new one. The
+// destructor waits for all.
 class TaskThread {
  public:
-  // `task` must not throw. Not thread-safe.
+  // `task` must not throw.
   void AddTask(std::function<void()> task) {
     {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
     }
     has_task_.notify_one();
-    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&TaskThread::RunTasks, this));
   }
 
  private:
@@ -37,7 +37,7 @@ class TaskThread {
   std::mutex mutex_;
   std::condition_variable_any has_task_;
   std::deque<std::function<void()>> tasks_;
-  std::jthread thread_;
+  std::jthread thread_{std::bind_front(&TaskThread::RunTasks, this)};
 };
 
 }  // namespace hulmesh

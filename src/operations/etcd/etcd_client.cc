@@ -480,11 +480,12 @@ bool EtcdClient::IsMemberRunnable(int index) const {
 void EtcdClient::PollLeaderMonitor() {
   const EtcdLeaderMonitor::Actions actions = leader_monitor_.Poll(ReadClock());
   if (actions.must_probe) ProbeMembers();
-  // Replacing an unfinished future would block.
-  if (actions.election &&
-      (!election_request_.valid() || election_request_.wait_for(0s) == std::future_status::ready)) {
-    election_request_ = std::async(std::launch::async, RequestEtcdElection, state_directory_,
-                                   deployment_, *actions.election);
+  // Replacing an unfinished future would block. Without a thread, the request is deferred and so
+  // never runs, and etcd's own timeout starts the election.
+  if (actions.election && (!election_request_.valid() ||
+                           election_request_.wait_for(0s) != std::future_status::timeout)) {
+    election_request_ = std::async(std::launch::async | std::launch::deferred, RequestEtcdElection,
+                                   state_directory_, deployment_, *actions.election);
   }
   if (!actions.has_new_leader) return;
   // A follower does not forward a write again, even if it has become the leader.
