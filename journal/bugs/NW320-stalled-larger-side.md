@@ -1,17 +1,25 @@
-# NW320: a smaller side continues while the larger one stalls
+# NW320: a smaller side wins against a stalled one, and keeps the cluster
 
 ## Found by
 
-`test_crash_of_a_host_beside_a_link_that_is_held_down_cuts_off_no_result` failed once on a heavily overloaded host. The cause of that failure is inferred.
+`test_crash_of_a_host_beside_a_link_that_is_held_down_cuts_off_no_result` failed once on an overloaded host. A fault test with pauses showed that the outage lasts.
 
 ## Symptom
 
-A crash splits the graph into a pair and single leaves. With pauses of up to 2 s on the pair's host, a leaf took over in 2 of 36 runs; without pauses, in 0 of 51. `status` reported no lost result.
+A split leaves a pair and a single machine. With pauses of up to 2 s on the pair's host, the single machine took over in 2 of 36 runs. It can commit nothing, and the pair never tried again.
 
 ## Cause
 
-Without a majority, each side waits before its takeover, and a larger side waits less. The pair's lead over a leaf is 2 s. The sides cannot see each other, so a stalled side looks like a dead one.
+A machine that is no member had no takeover time. The first choice itself cannot be fixed: the sides cannot see each other, so a stalled one looks dead, and a longer lead only moves the limit.
 
-## Open
+## Fix
 
-A longer lead only moves the limit, and delays the takeover after a real loss. Sides that announce their sizes in etcd first would need the same wait for the announcements.
+A side that would record more members than the latest epoch has takes over after 2 s, or after 10 s if its processes are new. Each such takeover raises the count, so two sides cannot alternate. The count omits machines on probation and absent ones. Putting the rule into `HasQuorum`, as a prototype did, would let a restarted host evict a smaller serving cluster before their links are up.
+
+## Cost
+
+One more epoch, and the ranks of the smaller side.
+
+## Test
+
+`EvictedSideReplacesASmallerOneOnce` in `MembershipTest`.

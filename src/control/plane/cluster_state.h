@@ -16,6 +16,8 @@ namespace hulmesh {
 // What one machine knows about the cluster. Only its ControlPlane changes it, apart from
 // `non_durable_step_count`.
 struct ClusterState {
+  static constexpr Duration kMaxPollInterval = std::chrono::milliseconds(300);
+
   // `cluster_config` must outlive the state.
   ClusterState(const ClusterConfig& cluster_config, MachineId local_machine,
                std::uint64_t local_incarnation)
@@ -36,6 +38,15 @@ struct ClusterState {
     const MachineSet members = link_states.FindComponent() & view.members;
     return members != view.members && (2 * members.GetCount() <= view.members.GetCount() ||
                                        !link_states.FindResignedMachines(members).IsEmpty());
+  }
+  // False while no root would confirm what this machine answers from its epoch: see
+  // `confirmation_time`. A pause that the control plane has not seen yet counts too.
+  [[nodiscard]] bool IsEpochConfirmed(Time now) const {
+    return now >= confirmation_time && !HasPaused(now);
+  }
+  // True if the event loop, which heartbeats wake, has stood still for long enough for an eviction.
+  [[nodiscard]] bool HasPaused(Time now) const {
+    return now > poll_time + kMaxPollInterval && view.members.GetCount() > 1;
   }
   [[nodiscard]] bool IsRoot() const { return is_member && record.root == machine; }
   // Returns the deferred machines that have never been members.
@@ -76,6 +87,10 @@ struct ClusterState {
   EpochRecord record;
   NetworkView view;
   bool is_member = false;
+  // kNever while MayBeEvicted. After that, and after a pause, it leaves time for the news of an
+  // eviction, which follow the link states.
+  Time confirmation_time{};
+  Time poll_time{};
   std::optional<Port> parent_port;
   std::vector<Port> child_ports;
 

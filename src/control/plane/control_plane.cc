@@ -245,6 +245,8 @@ void ControlPlane::AdoptEpoch(EpochRecord record) {
 
   const EpochRecord previous_record = std::exchange(state_.record, std::move(record));
   InstallEpoch(tree);
+  // The link states may be ahead of this epoch.
+  state_.confirmation_time = state_.is_member && state_.MayBeEvicted() ? kNever : Time{};
   status_.RecordSuspects(now_);
   flooder_.HandleEpochBegin(previous_record);
   flooder_.Flood();
@@ -360,15 +362,25 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
       decision->outcome.timing.decision_time = environment_.GetUnixTime();
     }
   }
+  const std::size_t job_entry_count = entries.size();
   RemoveObsoleteOverrides(state_.initial_config, state_.explicit_setting_keys, registry, entries);
   placement_coordinator_.AppendEntries(FindPlacementProgress(), now_, entries);
   if (durability_reports_.FindReport(registry.retention.GetLatestMarker().position) != nullptr) {
     entries.emplace_back(MakeRetentionEntry(limits_, registry));
   }
+  // An entry that fails a check of the registry must end this process before it is recorded, or it
+  // would end all of them at each start. The jobs' entries have passed those in their LogProposal.
+  if (entries.size() > job_entry_count) {
+    Registry next_registry = registry;
+    for (const LogEntry& entry : entries) next_registry.ApplyEntry(entry);
+  }
   return entries;
 }
 
 void ControlPlane::Poll() {
+  if (state_.HasPaused(now_))
+    state_.confirmation_time = std::max(state_.confirmation_time, now_ + kLinkStateDelay);
+  state_.poll_time = now_;
   const LocalFacts facts = environment_.GetLocalFacts();
   if (state_.IsServing()) PublishReports(facts);
   if (now_ >= worker_event_time_) RecordWorkerChanges();
@@ -379,7 +391,11 @@ void ControlPlane::Poll() {
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
   if (std::exchange(link_change_count_, change_count) != change_count) {
     leadership_.HandleLinkStatesChanged();
-    status_.HandleLinkStatesChanged(now_);
+    if (state_.is_member && state_.MayBeEvicted()) {
+      state_.confirmation_time = kNever;
+    } else if (state_.confirmation_time == kNever) {
+      state_.confirmation_time = now_ + StatusService::kRootTimeout;
+    }
   }
   if (now_ >= flooder_.GetNextDeadline()) {
     flooder_.Flood();

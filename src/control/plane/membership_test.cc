@@ -162,6 +162,20 @@ TEST_F(MembershipTest, StatusNamesSuspectedRootWhileEtcdIsUnreachable) {
   EXPECT_FALSE(status.result_counts);
 }
 
+TEST_F(MembershipTest, StatusDatesTheLoadsThatAStalledMachineDelays) {
+  RunSteps(2);
+  EXPECT_EQ(QueryStatus(1).value_or(ClusterStatus{}).load_step_count, 2);
+  RunSteps(3);
+  RunFor(100ms);
+  stalled_links.insert(MakeLinkId(6, 1));
+  machines[1]->control.RequestStatus(1, {});
+  RunFor(500ms);
+  ASSERT_EQ(machines[1]->replies.size(), 1);
+  const auto status = Decode<StatusReply>(ByteView(machines[1]->replies[0]).subspan(5)).status;
+  EXPECT_EQ(status.decided_step_count, 5);
+  EXPECT_EQ(status.load_step_count, 2);
+}
+
 TEST_F(MembershipTest, StatusOfNewRootHasEarlierStepsAndLatestLoads) {
   RunSteps(11);
   StopMachine(0);

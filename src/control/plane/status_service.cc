@@ -63,19 +63,7 @@ void StatusService::HandleUpdate(StatusUpdate update) {
   AnswerClients(request_count, std::move(status));
 }
 
-// A machine that was cut off has probably been evicted. It gets the link states before that epoch,
-// and would meanwhile report its old one as healthy.
-void StatusService::HandleLinkStatesChanged(Time now) {
-  if (!state_.is_member) return;
-  if (state_.MayBeEvicted()) {
-    answer_time_ = kNever;
-  } else if (answer_time_ == kNever) {
-    answer_time_ = now + kRootTimeout;
-  }
-}
-
 void StatusService::HandleEpochEnd() {
-  answer_time_ = {};
   if (telemetry_.IsRoundOpen()) round_step_count_ = 0;
   children_ = {};
   needs_query_ = !requests_.empty();
@@ -85,12 +73,11 @@ void StatusService::Poll(Time now) {
   etcd_probe_.Poll(now);
   deadline_ = kNever;
   if (!state_.IsServing() || (requests_.empty() && !HasChildQuery())) return;
-  if (now < answer_time_) {
-    deadline_ = answer_time_;
+  // The status of a side that cannot continue would contradict that of the cluster.
+  if (!state_.IsEpochConfirmed(now)) {
+    deadline_ = state_.confirmation_time;
     return;
   }
-  // The status of a side that cannot continue would contradict that of the cluster.
-  if (state_.MayBeEvicted()) return;
   const MachineSet component = state_.link_states.FindComponent();
   const bool has_suspected_members = !state_.view.members.IsSubsetOf(component);
   if (std::exchange(needs_query_, false)) StartQuery(has_suspected_members, now);

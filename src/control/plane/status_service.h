@@ -63,7 +63,6 @@ class StatusService {
   void HandleEtcdResponse(const EtcdResponse& response, Time now) {
     etcd_probe_.HandleResponse(response, now);
   }
-  void HandleLinkStatesChanged(Time now);
   void HandleEpochEnd();
 
   void Poll(Time now);
@@ -116,7 +115,6 @@ class StatusService {
   std::uint64_t sequence_ = 0;  // Of the latest query.
   bool needs_query_ = false;
   Time deadline_ = kNever;
-  Time answer_time_{};  // No status is given before it. kNever while the machine may be evicted.
 
   // On the root.
   Time next_update_time_{};
