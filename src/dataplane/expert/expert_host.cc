@@ -1,5 +1,7 @@
 #include "dataplane/expert/expert_host.h"
 
+#include <utility>
+
 #include "dataplane/expert/expert_messages.h"
 #include "numeric/builtin_expert.h"
 #include "protocol/limits.h"
@@ -73,8 +75,10 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   const ExpertWork new_work =
       retained_entries_.empty() ? work : SelectSlots(work, ~AttachToRetainedRequests(work), buffer);
   if (new_work.slots.empty()) return;
-  // The row may wait for space in the worker's ring, and the term for its link.
-  if (!request_limit_.HasSpace(open_slot_count_ * 2 * context_.config.GetResultRowBytes())) {
+  // The row may wait for space in the worker's ring, and the term for its link. The slots of one
+  // token always fit.
+  if (std::cmp_greater_equal(open_slot_count_, context_.config.top_k) &&
+      !request_limit_.HasSpace(open_slot_count_ * 2 * context_.config.GetResultRowBytes())) {
     const SlotMask slots = GetSlotMask(new_work.slots);
     return work.relay->AddUnavailableSlots(work.handle, slots, slots,
                                            UnavailableReason::kRowDropped);

@@ -1,5 +1,7 @@
 #include "dataplane/relay/relay.h"
 
+#include <utility>
+
 #include "codec/row_codec.h"
 #include "dataplane/relay/return_handle.h"
 #include "dataplane/relay/route_codec.h"
@@ -63,7 +65,7 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
 
 Relay::~Relay() {
   *total_open_token_count_ -= open_token_count_ + transit_token_count_;
-  buffers_.held_sum_bytes -= held_sum_bytes_;
+  CountHeldSums(-held_sum_count_, -held_sum_bytes_);
   transport_.CloseStream(stream_);
 }
 
@@ -242,29 +244,33 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   if (is_two_call) AddDelivery(handle, delivery);
 }
 
-// Each link has a minimum of its own, so that a slow one cannot stop the others.
+// Each link has a minimum of its own, so that a slow one cannot stop the others. It includes the
+// records of one token, which could otherwise displace each other in every attempt.
 bool Relay::HasQueueSpace(Port port) {
-  return port == kLocalPort ||
-         buffers_.queue_limit.IsBelowMinimum(transport_.GetStreamMemoryBytes(port)) ||
-         buffers_.queue_limit.HasSpace(transport_.GetStreamMemoryBytes());
+  if (port == kLocalPort) return true;
+  const LinkQueue& queue = transport_.GetQueue(port);
+  return buffers_.queue_limit.IsBelowMinimum(queue.GetStreamByteCount()) ||
+         std::cmp_less(queue.GetStreamRecordCount(), 2 * config_.top_k) ||
+         buffers_.queue_limit.HasSpace(transport_.GetStreamByteCount());
 }
 
-// The sums of another step may wait for a caller that waits for this step. So each relay can hold
-// those of one token.
-bool Relay::HasSumSpace(const Entry& entry) {
+// The sums of a two-call step may wait for a caller that waits for another step. So each such step,
+// and all other steps together, can always hold the sums of one token.
+bool Relay::HasSumSpace() {
   return buffers_.sum_limit.HasSpace(buffers_.held_sum_bytes) ||
-         entry.held_sums.GetByteCount() == held_sum_bytes_;
+         (GetTag().is_two_call != 0 ? held_sum_count_ : buffers_.one_call_sum_count) <
+             config_.top_k;
 }
 
-void Relay::CountHeldSum(std::size_t byte_count) {
+void Relay::CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count) {
+  held_sum_count_ += count;
   held_sum_bytes_ += byte_count;
   buffers_.held_sum_bytes += byte_count;
+  if (GetTag().is_two_call == 0) buffers_.one_call_sum_count += count;
 }
 
 void Relay::ClearSums(Entry& entry) {
-  const std::size_t byte_count = entry.held_sums.GetByteCount();
-  held_sum_bytes_ -= byte_count;
-  buffers_.held_sum_bytes -= byte_count;
+  CountHeldSums(-entry.held_sums.GetCount(), -entry.held_sums.GetByteCount());
   entry.held_sums.Clear();
 }
 
@@ -306,7 +312,7 @@ void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
 }
 
 std::uint8_t* Relay::AllocateTerm(std::uint32_t handle) {
-  CountHeldSum(config_.GetResultRowBytes());
+  CountHeldSums(1, static_cast<std::ptrdiff_t>(config_.GetResultRowBytes()));
   return GetEntry(handle).held_sums.AllocateSum(config_.GetResultRowBytes(), true);
 }
 
@@ -331,14 +337,14 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
   if (entry.has_unavailable_slots) ClearSums(entry);
   if (entry.missing_slots != 0) {
     if (entry.has_unavailable_slots) return;
-    if (!HasSumSpace(entry)) {
+    if (!HasSumSpace()) {
       entry.has_unavailable_slots = true;
       unavailable_slots_[handle].push_back({slots, machine_, UnavailableReason::kSumDropped});
       return ClearSums(entry);
     }
     for (const PartialSumView& sum : sums) {
       entry.held_sums.Add(sum);
-      CountHeldSum(sum.bytes.size());
+      CountHeldSums(1, std::ssize(sum.bytes));
     }
     return;
   }

@@ -47,7 +47,8 @@ struct RelayBuffers {
 
   BufferLimit queue_limit;
   BufferLimit sum_limit;
-  std::size_t held_sum_bytes = 0;
+  std::ptrdiff_t held_sum_bytes = 0;
+  std::ptrdiff_t one_call_sum_count = 0;  // Of those sums.
 };
 
 // No method may start a token.
@@ -134,9 +135,9 @@ class Relay {
                        const HashedBytes& row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
   [[nodiscard]] bool HasQueueSpace(Port port);
-  // True if `entry` may keep its sums until the others arrive.
-  [[nodiscard]] bool HasSumSpace(const Entry& entry);
-  void CountHeldSum(std::size_t byte_count);
+  [[nodiscard]] bool HasSumSpace();
+  // Both may be negative.
+  void CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count);
   void ClearSums(Entry& entry);
   void AddDelivery(std::uint32_t handle, const Delivery& delivery);
   // The spans need to stay valid only during the call.
@@ -163,7 +164,8 @@ class Relay {
   std::size_t open_token_count_ = 0;     // With an entry.
   std::size_t transit_token_count_ = 0;  // Without one.
   std::size_t* total_open_token_count_;
-  std::size_t held_sum_bytes_ = 0;
+  std::ptrdiff_t held_sum_count_ = 0;
+  std::ptrdiff_t held_sum_bytes_ = 0;
 };
 
 }  // namespace hulmesh

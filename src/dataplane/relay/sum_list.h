@@ -18,8 +18,12 @@ class SumList {
   // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
   void Clear() { *this = {}; }
-  [[nodiscard]] std::size_t GetByteCount() const {
-    return block_ ? GetSize() + (earlier_sums_ ? earlier_sums_->GetByteCount() : 0) : 0;
+  [[nodiscard]] std::ptrdiff_t GetCount() const {
+    return block_ ? 1 + (earlier_sums_ ? earlier_sums_->GetCount() : 0) : 0;
+  }
+  [[nodiscard]] std::ptrdiff_t GetByteCount() const {
+    return block_ ? block_.get_deleter().size + (earlier_sums_ ? earlier_sums_->GetByteCount() : 0)
+                  : 0;
   }
   // Starts the address translation of the latest sum, which takes longer than a cache miss.
   void PrefetchPages() const {

@@ -78,7 +78,10 @@ void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
 }
 
 void Source::HandleDroppedAttempt(const Attempt& attempt) {
-  ScheduleResend(attempt.route.token_index, window_->HandleDrop(attempt.window_generation));
+  const Duration delay = window_->HandleDrop(attempt.window_generation);
+  // With equal delays, the tokens of two sources could displace each other in every attempt.
+  const std::uint64_t bits = MixBits(context_.now.count() + context_.machine);
+  ScheduleResend(attempt.route.token_index, delay - Duration(bits % (delay.count() / 2 + 1)));
 }
 
 // Waits for a host that reads the next entries of the log, or loads its experts.

@@ -36,7 +36,20 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
   for (const ByteView part : head) bucket.bytes.Append(part, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
-  if (bucket.stream != nullptr) stream_memory_bytes_ += size;
+  if (bucket.stream == nullptr) return;
+  stream_byte_count_ += size;
+  ++stream_record_count_;
+}
+
+LinkQueue::Entry LinkQueue::PopEntry(Bucket& bucket) {
+  const Entry entry = bucket.entries.GetFront();
+  bucket.entries.Pop();
+  byte_count_ -= entry.size;
+  if (bucket.stream != nullptr) {
+    stream_byte_count_ -= entry.size;
+    --stream_record_count_;
+  }
+  return entry;
 }
 
 RecordAttributes LinkQueue::GetFrontAttributes() const {
@@ -69,8 +82,7 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
   RecordRun run;
   std::size_t size = 0;
   do {
-    const Entry entry = bucket.entries.GetFront();
-    bucket.entries.Pop();
+    const Entry entry = PopEntry(bucket);
     checksum.AddRecordHash(entry.hash);
     size += entry.size;
     run.GetByteCount(entry.category) += entry.size;
@@ -79,8 +91,6 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
     ++popped_count_;
   } while (size < budget_bytes && !bucket.entries.IsEmpty());
   bucket.bytes.Take(size, output);
-  byte_count_ -= size;
-  if (bucket.stream != nullptr) stream_memory_bytes_ -= size;
   const PriorityKey& key = bucket.key;
   if (key.traffic_class == TrafficClass::kStep) {
     run.wakes_receiver |= turns_.IsOvertaking();
@@ -167,7 +177,6 @@ LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   Bucket& bucket = AllocateBucket();
   bucket.key = key;
   bucket.stream = stream;
-  if (stream != nullptr) stream_memory_bytes_ += ByteQueue::kChunkBytes;
   order_.insert(order_.begin() + static_cast<std::ptrdiff_t>(index), &bucket);
   return bucket;
 }
@@ -184,10 +193,7 @@ LinkQueue::Bucket& LinkQueue::AllocateBucket() {
 
 void LinkQueue::RemoveBucket(std::size_t index) {
   Bucket& bucket = *order_[index];
-  std::size_t size = 0;
-  for (; !bucket.entries.IsEmpty(); bucket.entries.Pop()) size += bucket.entries.GetFront().size;
-  byte_count_ -= size;
-  if (bucket.stream != nullptr) stream_memory_bytes_ -= size + ByteQueue::kChunkBytes;
+  while (!bucket.entries.IsEmpty()) PopEntry(bucket);
   bucket.bytes.Clear();
   order_.erase(order_.begin() + static_cast<std::ptrdiff_t>(index));
   const auto has_same_job = [&](std::size_t other) {  // Index -1 wraps.

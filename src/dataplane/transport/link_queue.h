@@ -90,8 +90,9 @@ class LinkQueue {
 
   [[nodiscard]] bool IsEmpty() const { return order_.empty(); }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
-  // Returns the memory of the dispatch and combine records, with their partly filled chunks.
-  [[nodiscard]] std::size_t GetStreamMemoryBytes() const { return stream_memory_bytes_; }
+  // These two count the dispatch and combine records.
+  [[nodiscard]] std::size_t GetStreamByteCount() const { return stream_byte_count_; }
+  [[nodiscard]] std::size_t GetStreamRecordCount() const { return stream_record_count_; }
 
   void Clear();
   void RemoveStream(const StepStream& stream);
@@ -135,10 +136,13 @@ class LinkQueue {
   [[nodiscard]] Bucket& OpenBucket(const RecordAttributes& attributes);
   [[nodiscard]] Bucket& AllocateBucket();
   void RemoveBucket(std::size_t index);
+  // Leaves the entry's bytes in the bucket.
+  Entry PopEntry(Bucket& bucket);
 
   std::vector<Bucket*> order_;  // The buckets in use, by ascending key.
   std::size_t byte_count_ = 0;
-  std::size_t stream_memory_bytes_ = 0;
+  std::size_t stream_byte_count_ = 0;
+  std::size_t stream_record_count_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
   JobTurns turns_{kTurnBytes, kBurstBytes};  // Has the jobs with buckets of TrafficClass::kStep.

@@ -104,13 +104,11 @@ class Transport {
     links_[port].queue.SetCacheBypass(bypasses_cache);
   }
 
-  // These two return the memory of the queued dispatch and combine records.
-  [[nodiscard]] std::size_t GetStreamMemoryBytes(Port port) const {
-    return links_[port].queue.GetStreamMemoryBytes();
-  }
-  [[nodiscard]] std::size_t GetStreamMemoryBytes() const {
+  [[nodiscard]] const LinkQueue& GetQueue(Port port) const { return links_[port].queue; }
+  // Returns the size of the dispatch and combine records in all queues.
+  [[nodiscard]] std::size_t GetStreamByteCount() const {
     std::size_t byte_count = 0;
-    for (const Link& link : links_) byte_count += link.queue.GetStreamMemoryBytes();
+    for (const Link& link : links_) byte_count += link.queue.GetStreamByteCount();
     return byte_count;
   }
 

@@ -142,7 +142,7 @@ RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 
   Scheduler scheduler(seed, trace);
   RandomSetup setup = DrawSetup(scheduler, shape);
   if (seed % 4 == 3) {
-    // The batches fit, but each buffer takes only one record, so machines drop most attempts.
+    // The batches fit, but each buffer takes only one token, so machines drop many attempts.
     setup.options.available_memory_bytes = 16 << 20;
     setup.options.min_buffer_bytes = 1;
   }

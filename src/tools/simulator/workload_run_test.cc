@@ -62,7 +62,7 @@ TEST(WorkloadRunTest, BoundsQueuesBehindSlowLinkWithoutSpareMemory) {
   scenario.faults.push_back(
       {.moment = FaultMoment::kDispatch,
        .fault = {.kind = FaultKind::kSlowLink, .machine = GetSender(link), .port = GetPort(link)}});
-  SimulationOptions options{.min_buffer_bytes = 64 << 10, .max_queue_bytes = 64 << 10};
+  SimulationOptions options{.min_buffer_bytes = 16 << 10, .max_queue_bytes = 48 << 10};
   EXPECT_THROW(Simulate(scenario, options), Error);
   options.available_memory_bytes = 16 << 20;
   for (const StepRecord& record : Simulate(scenario, options))
