@@ -2,6 +2,7 @@
 
 #include "bindings.h"
 #include "buffers.h"
+#include "io/memory_usage.h"
 
 namespace hulmesh::python {
 namespace {
@@ -42,6 +43,11 @@ void TranslateException(std::exception_ptr exception) {
     SetPythonError("ExpertFailed", error);
   } catch (const Error& error) {
     SetPythonError("Error", error);
+  } catch (const std::bad_alloc&) {
+    SetPythonError(
+        "Error",
+        Error(fmt::format("an allocation has failed; this process has {} bytes of memory available",
+                          MeasureMappableMemory())));
   }
 }
 

@@ -72,7 +72,7 @@ std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_vie
   return ReadField(path, label) * 1024;
 }
 
-std::uint64_t MeasureAvailableMemory() {
+std::uint64_t MeasureMappableMemory() {
   std::uint64_t bytes = ReadMemoryField("/proc/meminfo", "MemAvailable:");
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
@@ -83,8 +83,9 @@ std::uint64_t MeasureAvailableMemory() {
     }
   }
   bytes = LimitToResource(bytes, RLIMIT_AS, "VmSize:");
-  bytes = LimitToResource(bytes, RLIMIT_DATA, "VmData:");
-  return bytes + mallinfo2().fordblks;  // What the process has freed but not returned.
+  return LimitToResource(bytes, RLIMIT_DATA, "VmData:");
 }
+
+std::uint64_t MeasureAvailableMemory() { return MeasureMappableMemory() + mallinfo2().fordblks; }
 
 }  // namespace hulmesh

@@ -1,23 +1,20 @@
 """Steps at the limit of their nodes' memory either commit or fail with NO_CAPACITY."""
 
 import re
-import resource
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import hulmesh
+from memory_limits import (
+    create_control_group,
+    is_running,
+    limit_memory,
+    limit_process_memory,
+    list_node_processes,
+)
 from python_support import assert_results_equal, make_batch, start_small_cluster
-
-
-def limit_memory(cluster, additional_mebibytes):
-    for path in cluster.state_dir.glob("machines/*/pid"):
-        process_id = int(path.read_text().split()[0])
-        status = Path(f"/proc/{process_id}/status").read_text()
-        limit = (int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10) + (additional_mebibytes << 20)
-        resource.prlimit(process_id, resource.RLIMIT_DATA, (limit, limit))
 
 
 def test_steps_that_fit_only_singly_kill_no_node():
@@ -76,3 +73,59 @@ def test_free_row_blocks_of_data_threads_count_as_available():
         for _ in range(3):
             result = client.exchange(batches)
         assert_results_equal(result, batches)
+
+
+def test_pipelined_steps_to_one_machine_wait_for_its_memory():
+    flags = {"experts": 64, "hidden": 4096, "link_rate": "400Mbit", "fsync": False}
+    with (
+        start_small_cluster(**flags) as cluster,
+        cluster.connect(range(1, 8), timeout=300) as client,
+    ):
+        x, topk_idx, weights = make_batch(client.settings, 100)
+        topk_idx[:] = np.arange(4)
+        batches = dict.fromkeys(client.ranks, (x, topk_idx, weights))
+        expected = client.exchange(batches)
+        assert_results_equal(expected, batches)
+        limit_process_memory(list_node_processes(cluster)[0], 24)
+        for step in [client.submit(batches, copy=False) for _ in range(40)]:
+            for rank, result in step.result().items():
+                np.testing.assert_array_equal(result.output, expected[rank].output)
+        assert cluster.get_status()["dead_machines"] == []
+
+
+def test_two_call_step_waits_for_the_memory_of_relays_at_a_slow_link():
+    flags = {"experts": 8, "top_k": 1, "hidden": 4096, "expert_mode": "client", "fsync": False}
+    flags |= {"link_rate": "2Gbit", "compression": "off", "allow_faults": True, "copies": 1}
+    with (
+        start_small_cluster(None, topology="mesh:8x1x1", **flags) as cluster,
+        cluster.connect(timeout=300) as client,
+    ):
+        x, topk_idx, weights = make_batch(client.settings, 2000)
+        batches = {
+            rank: (x, np.full_like(topk_idx, 5 + rank), np.ones_like(weights)) for rank in range(3)
+        }
+        for process_id in list_node_processes(cluster)[3:5]:
+            limit_process_memory(process_id, 24)
+        cluster.inject_fault("slow_link", machine=3, direction="+x", fraction=0.1)
+        handle = client.dispatch(batches)
+        result = client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)
+        assert result.lost_ranks == []
+        for rank in batches:
+            np.testing.assert_array_equal(result[rank].output, x)
+
+
+def test_refused_step_kills_no_node_of_a_shared_control_group():
+    flags = {"hidden": 4096, "data_threads": 1, "fsync": False}
+    with (
+        create_control_group(400) as add_process,
+        start_small_cluster(**flags) as cluster,
+        cluster.connect() as client,
+    ):
+        process_ids = list_node_processes(cluster)
+        for process_id in process_ids:
+            add_process(process_id)
+        batches = dict.fromkeys(client.ranks, make_batch(client.settings, 8000))
+        for _ in range(3):
+            with pytest.raises(hulmesh.StepFailed, match="bytes of memory"):
+                client.exchange(batches)
+        assert all(map(is_running, process_ids))

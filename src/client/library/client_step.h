@@ -20,6 +20,7 @@ struct RequestBuffer {
   std::uint64_t connection_generation = 0;
   MessageLog messages;
   std::shared_ptr<const ExpertLease> lease;
+  std::exception_ptr error;  // Further requests did not fit the memory, and were refused.
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.
@@ -107,6 +108,7 @@ class ClientStep final : public ClientCall {
   std::mutex dispatch_mutex;
   std::shared_ptr<const std::vector<ReceivedTokens>> received;
   std::vector<OpenRequests> open_requests;
+  std::exception_ptr receive_error;  // The requests did not fit the memory, and were refused.
 };
 
 using StepPointer = std::shared_ptr<ClientStep>;

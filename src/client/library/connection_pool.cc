@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/parallel.h"
+#include "client/library/thread_start.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -91,15 +92,18 @@ void ConnectionPool::RequestTaskCall() {
 }
 
 void ConnectionPool::Start() {
+  const std::string purpose = fmt::format("its connections and experts, which need {} threads",
+                                          2 * loops_.size() + task_concurrency_);
   for (EventLoop& loop : loops_) {
     const auto run_thread = [this, &loop](const std::stop_token& stop) {
       RunLoopThread(stop, loop);
     };
-    threads_.emplace_back(run_thread);
-    threads_.emplace_back(run_thread);
+    threads_.push_back(StartThread(purpose, run_thread));
+    threads_.push_back(StartThread(purpose, run_thread));
   }
   for (std::size_t index = 0; index < task_concurrency_; ++index) {
-    threads_.emplace_back([this](const std::stop_token& stop) { RunTaskThread(stop); });
+    threads_.push_back(
+        StartThread(purpose, [this](const std::stop_token& stop) { RunTaskThread(stop); }));
   }
 }
 

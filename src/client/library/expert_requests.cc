@@ -4,6 +4,12 @@
 
 namespace hulmesh::internal {
 
+void RequestRows::AddRow(ByteView row, std::size_t slot_count) {
+  rows_.insert(rows_.end(), slot_count, row);
+  slot_count_ += slot_count;
+  budget_->AddSlots(slot_count);
+}
+
 void RequestRows::Evict(MemoryPool& pool) {
   const std::lock_guard lock(mutex_);
   // The slots of one request share a copy.
@@ -78,7 +84,7 @@ std::vector<std::uint32_t> ExpertRequests::GroupRows(const ClusterSettings& sett
   }
   // In the order of their arrival, the rows are read sequentially, and each from memory only once.
   std::span<std::uint8_t* const> remaining = destinations;
-  for (const auto& rows : std::exchange(row_sets_, {})) remaining = rows->MoveRows(remaining);
+  for (const auto& rows : row_sets_) remaining = rows->MoveRows(remaining);
   return slot_indexes;
 }
 

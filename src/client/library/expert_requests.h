@@ -11,9 +11,14 @@ namespace hulmesh::internal {
 class RequestRows {
  public:
   // `owner` keeps the rows valid. Without one, Evict must precede the end of their validity.
-  explicit RequestRows(std::shared_ptr<const void> owner) : owner_(std::move(owner)) {}
+  // The slots count against `budget` until the destruction.
+  RequestRows(std::shared_ptr<const void> owner, std::shared_ptr<RequestBudget> budget)
+      : budget_(std::move(budget)), owner_(std::move(owner)) {}
+  RequestRows(const RequestRows&) = delete;
+  RequestRows& operator=(const RequestRows&) = delete;
+  ~RequestRows() { budget_->RemoveSlots(slot_count_); }
 
-  void AddRow(ByteView row, std::size_t slot_count) { rows_.insert(rows_.end(), slot_count, row); }
+  void AddRow(ByteView row, std::size_t slot_count);
   // Moves the rows into memory of `pool`.
   void Evict(MemoryPool& pool);
   // Copies each slot's row to its destination, and frees the rows. Returns the unused destinations.
@@ -21,6 +26,8 @@ class RequestRows {
       std::span<std::uint8_t* const> destinations);
 
  private:
+  const std::shared_ptr<RequestBudget> budget_;
+  std::size_t slot_count_ = 0;
   std::mutex mutex_;
   std::shared_ptr<const void> owner_;
   std::vector<ByteView> rows_;  // One for each slot.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "client/library/thread_start.h"
+
 namespace hulmesh::internal {
 namespace {
 
@@ -45,6 +47,8 @@ struct ExpertService::Workspace {
   ExpertRequests requests;
   bool has_replied = false;
   bool is_model_changing = false;
+  bool lacks_memory = false;
+  std::size_t set_count = 0;     // That `requests` were joined from.
   std::size_t expert_count = 0;  // Of all layers of `requests`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
@@ -67,7 +71,8 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
   if (!group.session.client.serves_experts) return;
   connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
   if (free_call_count_ > 1)
-    watchdog_ = std::jthread([this](const std::stop_token& stop) { RunWatchdog(stop); });
+    watchdog_ =
+        StartThread("the watchdog", [this](const std::stop_token& stop) { RunWatchdog(stop); });
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
@@ -281,6 +286,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       queue.pop_front();
     } while (leases.size() < turn_set_count && takes_requests(queue.front()));
     const std::size_t slot_count = workspace.requests.GetSlots().size();
+    workspace.set_count = leases.size();
     rank.queued_slot_count -= slot_count;
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);
     const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
@@ -303,7 +309,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
     SendTerms(workspace, /*owns_outputs=*/true);
     workspace.requests = {};
-    if (!workspace.is_cheap) workspace.rows = {};
+    if (!workspace.is_cheap) workspace.rows = workspace.outputs = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
     std::erase(running_batch_numbers_, batch_number);
@@ -348,6 +354,28 @@ void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   --awaited_rank_count_;
 }
 
+// After a drop the sources send fewer requests, so only the smallest batch fails its tokens.
+bool ExpertService::PrepareBatch(int rank, Workspace& workspace) {
+  const std::size_t slot_count = workspace.requests.GetSlots().size();
+  workspace.slot_outputs.assign(slot_count, nullptr);
+  try {
+    void* const buffer =
+        workspace.rows.Reserve(workspace.requests.GetByteCount(), *group_.memory_pool);
+    std::ignore = workspace.outputs.Reserve(slot_count * 2 * group_.settings.hidden_size,
+                                            *group_.memory_pool);
+    workspace.slot_indexes =
+        workspace.requests.GroupRows(group_.settings, static_cast<std::uint8_t*>(buffer));
+    return true;
+  } catch (const std::exception&) {
+    workspace.lacks_memory = workspace.set_count > 1;
+    if (workspace.lacks_memory) return false;
+    std::ignore = calls_.Run(
+        [] { throw; },
+        [&] { return fmt::format("a batch of {} rows failed on rank {}", slot_count, rank); });
+    return false;
+  }
+}
+
 Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   workspace.expert_count = 0;
   // Nobody waits for the replies on an earlier connection.
@@ -355,19 +383,15 @@ Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   if (workspace.has_replied) return {};
   const ClusterSettings& settings = group_.settings;
   const auto slots = workspace.requests.GetSlots();
-  void* const buffer =
-      workspace.rows.Reserve(workspace.requests.GetByteCount(), *group_.memory_pool);
-  workspace.slot_indexes =
-      workspace.requests.GroupRows(settings, static_cast<std::uint8_t*>(buffer));
-  const std::span indexes = workspace.slot_indexes;
-  std::ignore =
-      workspace.outputs.Reserve(slots.size() * 2 * settings.hidden_size, *group_.memory_pool);
-  workspace.slot_outputs.assign(slots.size(), nullptr);
+  workspace.is_model_changing = workspace.lacks_memory = false;
+  const bool is_prepared = PrepareBatch(rank, workspace);
   workspace.start_time = Clock::now();
+  if (!is_prepared) return {};
+  const std::span indexes = workspace.slot_indexes;
   const ModelGate::ExpertScope scope(calls_.GetModelGate(), workspace.requests.GetModelHash());
   workspace.is_model_changing = scope.GetAdmission() == ModelGate::Admission::kOtherModel;
   if (scope.GetAdmission() != ModelGate::Admission::kAdmitted) return {};
-  const auto* row = static_cast<const std::byte*>(buffer);
+  const auto* row = static_cast<const std::byte*>(workspace.rows.memory.get());
   for (std::size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
     const ExpertRequests::Slot& first = slots[indexes[begin]];
     while (end < indexes.size() && slots[indexes[end]].layer == first.layer &&
@@ -419,7 +443,12 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end,
         std::memcpy(output.data(), own_output.data(), output.size_bytes());  // Other layers follow.
       } else {
         accept_rows(own_output, 0, indexes.size());
-        SendTerms(workspace, /*owns_outputs=*/false);
+        try {
+          SendTerms(workspace, /*owns_outputs=*/false);
+        } catch (const std::exception&) {
+          std::memcpy(output.data(), own_output.data(), output.size_bytes());
+          accept_rows(output, 0, indexes.size());
+        }
       }
     };
     const GroupedExpertBatch batch{
@@ -458,14 +487,15 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end,
 }
 
 void ExpertService::SendTerms(Workspace& workspace, bool owns_outputs) const {
-  if (std::exchange(workspace.has_replied, true)) return;
+  if (workspace.has_replied) return;
   const Duration row_time = (Clock::now() - workspace.start_time) /
                             std::max<std::ptrdiff_t>(1, std::ssize(workspace.slot_outputs));
   const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
   auto replies =
       std::make_shared<ReplyBatch>(ExpertReply{.row_nanoseconds = row_nanoseconds,
                                                .is_model_changing = workspace.is_model_changing,
-                                               .are_calls_cheap = workspace.is_cheap},
+                                               .are_calls_cheap = workspace.is_cheap,
+                                               .lacks_memory = workspace.lacks_memory},
                                    group_.settings.hidden_size);
   const auto slots = workspace.requests.GetSlots();
   std::size_t end = 0;
@@ -485,6 +515,7 @@ void ExpertService::SendTerms(Workspace& workspace, bool owns_outputs) const {
   } else {
     borrowed_terms.emplace(replies, *group_.memory_pool);
   }
+  workspace.has_replied = true;
   workspace.connection->SendReplies(workspace.generation, std::move(replies));
 }
 

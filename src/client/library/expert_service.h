@@ -100,6 +100,8 @@ class ExpertService {
   void SendDueReports(std::unique_lock<std::mutex>& lock);
   // Starts the calls that wait behind one that was expected to be fast.
   void RunWatchdog(const std::stop_token& stop);
+  // Takes the buffers of `workspace`, and moves its rows there. Returns false if that fails.
+  [[nodiscard]] bool PrepareBatch(int rank, Workspace& workspace);
   // Returns how long the calls took.
   Duration RunExperts(int rank, Workspace& workspace);
   // Answers the requests of `workspace` that have no reply yet. Without `owns_outputs`, their

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/library/memory_pool.h"
+#include "client/library/request_budget.h"
 #include "client/protocol/session_host.h"
 #include "hulmesh/client.h"
 #include "io/state_directory.h"
@@ -14,6 +14,11 @@ struct GroupDescription {
   SessionOptions session;
   int data_thread_count = 1;  // Of each node.
   std::shared_ptr<MemoryPool> memory_pool = std::make_shared<MemoryPool>();
+  // The host's other nodes may have workers like this one.
+  std::shared_ptr<RequestBudget> request_budget = std::make_shared<RequestBudget>(
+      settings, memory_pool,
+      std::max<std::size_t>(
+          1, session.local_machines.size() / std::max<std::size_t>(1, ranks.size())));
 };
 
 // Throws InvalidArgument if `options` contradict each other or the cluster.

@@ -4,14 +4,18 @@
 
 #include <algorithm>
 #include <bit>
-#include <new>
 
 #include "base/backlog_copy.h"
+#include "io/memory_usage.h"
 
 namespace hulmesh::internal {
 namespace {
 
 constexpr std::size_t kMinPooledBytes = 128 << 10;
+// A measurement costs as much as the page faults of a smaller mapping.
+constexpr std::size_t kMinAdmittedBytes = 1 << 20;
+// For the allocations that are not admitted.
+constexpr std::size_t kMarginBytes = 8 << 20;
 constexpr std::size_t kMinSegmentBytes = 16 << 10;
 constexpr std::size_t kMaxSegmentBytes = 4 << 20;
 
@@ -19,12 +23,13 @@ constexpr std::size_t kMaxSegmentBytes = 4 << 20;
 
 void MemoryPool::Unmapper::operator()(void* address) const { munmap(address, byte_count); }
 
-std::shared_ptr<void> MemoryPool::Allocate(std::size_t byte_count) {
+std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::size_t written_bytes) {
   if (byte_count < kMinPooledBytes) {
     return {operator new(byte_count), [](void* address) { operator delete(address); }};
   }
   // Pages that are never touched cost nothing, and steps of similar sizes share a size class.
-  Mapping mapping = TakeMapping(std::bit_ceil(byte_count));
+  Mapping mapping = TakeFreeMapping(std::bit_ceil(byte_count));
+  if (!mapping) mapping = CreateMapping(byte_count, written_bytes);
   const Unmapper unmapper = mapping.get_deleter();
   return {mapping.release(), [weak_pool = weak_from_this(), unmapper](void* address) {
             Mapping returned(address, unmapper);
@@ -32,24 +37,51 @@ std::shared_ptr<void> MemoryPool::Allocate(std::size_t byte_count) {
           }};
 }
 
-MemoryPool::Mapping MemoryPool::TakeMapping(std::size_t byte_count) {
+MemoryPool::Mapping MemoryPool::TakeFreeMapping(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
-  used_bytes_ += byte_count;
-  peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
   // The latest one is most likely in the cache.
   const auto found = std::find_if(
       free_mappings_.rbegin(), free_mappings_.rend(),
       [&](const Mapping& mapping) { return mapping.get_deleter().byte_count == byte_count; });
-  if (found != free_mappings_.rend()) {
-    Mapping mapping = std::move(*found);
-    free_mappings_.erase(std::next(found).base());
-    free_bytes_ -= byte_count;
-    return mapping;
+  if (found == free_mappings_.rend()) return {nullptr, Unmapper{0}};
+  Mapping mapping = std::move(*found);
+  free_mappings_.erase(std::next(found).base());
+  free_bytes_ -= byte_count;
+  peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_ += byte_count);
+  return mapping;
+}
+
+// In a control group, the mapping would succeed and the kernel would kill the process later.
+MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_t written_bytes) {
+  for (const std::size_t size : {std::bit_ceil(byte_count), byte_count}) {
+    if (written_bytes < kMinAdmittedBytes ||
+        written_bytes + kMarginBytes <= MeasureMappableMemory()) {
+      void* const address =
+          mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      if (address != MAP_FAILED) {
+        const std::lock_guard lock(mutex_);
+        peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_ += size);
+        return {address, Unmapper{size}};
+      }
+    }
+    UnmapFreeMappings();
   }
-  void* address =
-      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
-  return {address, Unmapper{byte_count}};
+  throw Error(fmt::format(
+      "the client needs {} bytes of memory for rows, but its process has {} bytes available",
+      byte_count + kMarginBytes, MeasureMappableMemory()));
+}
+
+void MemoryPool::UnmapFreeMappings() {
+  const std::lock_guard lock(mutex_);
+  free_mappings_.clear();
+  free_bytes_ = 0;
+}
+
+std::uint64_t MemoryPool::MeasureAvailableBytes() {
+  const std::uint64_t byte_count = MeasureMappableMemory();
+  if (const std::lock_guard lock(mutex_); 2 * free_bytes_ <= byte_count) return byte_count;
+  UnmapFreeMappings();
+  return MeasureMappableMemory();
 }
 
 void MemoryPool::ReturnMapping(Mapping mapping) {
@@ -65,9 +97,10 @@ void MemoryPool::ReturnMapping(Mapping mapping) {
 
 void MessageLog::Append(ByteView message, MemoryPool& pool) {
   if (segments_.empty() || segments_.back().size() + message.size() > last_capacity_) {
-    last_capacity_ = std::bit_ceil(std::max(
+    const std::size_t capacity = std::bit_ceil(std::max(
         std::clamp(2 * last_capacity_, kMinSegmentBytes, kMaxSegmentBytes), message.size()));
-    storage_.push_back(pool.Allocate(last_capacity_));
+    storage_.push_back(pool.Allocate(capacity));
+    last_capacity_ = capacity;
     segments_.emplace_back(static_cast<std::uint8_t*>(storage_.back().get()), 0);
   }
   std::span<std::uint8_t>& segment = segments_.back();

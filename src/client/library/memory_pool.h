@@ -15,8 +15,17 @@ namespace hulmesh::internal {
 // Create it with std::make_shared. Thread-safe.
 class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
  public:
-  // Returns uninitialized memory, which may outlive the pool.
-  [[nodiscard]] std::shared_ptr<void> Allocate(std::size_t byte_count);
+  // Returns uninitialized memory, which may outlive the pool. Throws Error, with both sizes, if the
+  // process could not fill it.
+  [[nodiscard]] std::shared_ptr<void> Allocate(std::size_t byte_count) {
+    return AllocateBytes(byte_count, byte_count);
+  }
+  // The same for memory that is rarely written, and so needs only address space.
+  [[nodiscard]] std::shared_ptr<void> AllocateSparse(std::size_t byte_count) {
+    return AllocateBytes(byte_count, 0);
+  }
+  // Returns what new mappings can use. First unmaps the free ones if they are a large part of that.
+  [[nodiscard]] std::uint64_t MeasureAvailableBytes();
 
  private:
   struct Unmapper {
@@ -25,7 +34,11 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   };
   using Mapping = std::unique_ptr<void, Unmapper>;
 
-  Mapping TakeMapping(std::size_t byte_count);
+  std::shared_ptr<void> AllocateBytes(std::size_t byte_count, std::size_t written_bytes);
+  // Returns null if there is none of this size.
+  Mapping TakeFreeMapping(std::size_t byte_count);
+  Mapping CreateMapping(std::size_t byte_count, std::size_t written_bytes);
+  void UnmapFreeMappings();
   void ReturnMapping(Mapping mapping);
 
   std::mutex mutex_;
@@ -38,6 +51,7 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
 // An append-only sequence of messages in memory of a pool. Not thread-safe.
 class MessageLog {
  public:
+  // Changes nothing if the pool throws.
   void Append(ByteView message, MemoryPool& pool);
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
   // Calls `visit` with the ClientMessageView of each message, in order.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "io/memory_usage.h"
 #include "io/unix_socket.h"
 #include "protocol/message_head.h"
 
@@ -19,10 +20,13 @@ constexpr std::size_t kReplyPartBytes = 1 << 20;
 constexpr std::size_t kRequestSetBytes = 64 << 10;
 
 // Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
-std::size_t SelectRingBytes(const ClusterSettings& settings) {
+// The rings of all ranks take at most a quarter of the available memory.
+std::size_t SelectRingBytes(const GroupDescription& group) {
   constexpr std::size_t kClusterRingBytes = 256 << 20;
-  return std::clamp(std::bit_floor(kClusterRingBytes / settings.machine_count),
-                    SharedStream::kMinRingBytes, SharedStream::kMaxRingBytes);
+  std::size_t size = kClusterRingBytes / group.settings.machine_count;
+  if (size >= 2 * SharedStream::kMinRingBytes)
+    size = std::min(size, MeasureMappableMemory() / 8 / group.ranks.size());
+  return std::clamp(std::bit_floor(size), SharedStream::kMinRingBytes, SharedStream::kMaxRingBytes);
 }
 
 // The result is valid until the thread's next call.
@@ -51,7 +55,7 @@ bool RankConnection::Open(const std::filesystem::path& socket_path) {
   const std::lock_guard lock(mutex_);
   FileDescriptor socket = ConnectToUnixSocket(socket_path);
   if (!socket.IsOpen()) return false;
-  stream_.emplace(std::move(socket), SelectRingBytes(group_.settings));
+  stream_.emplace(std::move(socket), SelectRingBytes(group_));
   ++generation_;
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   CheckSystemCall(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, stream_->GetDescriptor(), &event),
@@ -169,8 +173,14 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
     return AddWorkerRequest(request);
   }
   const auto found = dispatches_.find(request.call.index);
-  if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
-  found->second.requests.Append(encoded, *group_.memory_pool);
+  if (found == dispatches_.end() || found->second.error)
+    return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
+  try {
+    found->second.requests.Append(encoded, *group_.memory_pool);
+  } catch (const Error&) {
+    found->second.error = std::current_exception();
+    return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
+  }
   if (!group_.session.client.LoadsOnRequest()) return;
   std::shared_ptr<ExpertLease>& lease = found->second.lease;
   if (!lease) {
@@ -194,10 +204,15 @@ bool RankConnection::HasLeasedExpert(const PlacementMap& experts) {
 
 void RankConnection::AddWorkerRequest(const ExpertRequest& request) {
   step_size_.AddRequest(request.source, request.call, request.slots);
-  if (!std::exchange(has_open_requests_, true) ||
-      expert_requests_.back().GetJob() != request.call.job ||
+  if (!has_open_requests_ || expert_requests_.back().GetJob() != request.call.job ||
       expert_requests_.back().GetByteCount() >= kRequestSetBytes) {
-    const auto rows = std::make_shared<RequestRows>(stream_->RetainInput());
+    has_open_requests_ = group_.request_budget->HasSpace();
+    if (!has_open_requests_) {
+      ExpertReply reply = MakeRefusal(request);
+      reply.lacks_memory = true;
+      return stream_->Append(EncodeClientMessage(reply));
+    }
+    const auto rows = std::make_shared<RequestRows>(stream_->RetainInput(), group_.request_budget);
     shared_rows_.push_back(rows);
     expert_requests_.emplace_back(rows);
   }
@@ -360,7 +375,8 @@ RequestBuffer RankConnection::CollectDispatch(CallIndex index) {
   const std::lock_guard lock(mutex_);
   auto entry = dispatches_.extract(index);
   if (!entry) return {generation_};
-  return {generation_, std::move(entry.mapped().requests), std::move(entry.mapped().lease)};
+  return {generation_, std::move(entry.mapped().requests), std::move(entry.mapped().lease),
+          entry.mapped().error};
 }
 
 void RankConnection::RefuseDispatch(CallIndex index) {

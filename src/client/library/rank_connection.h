@@ -83,6 +83,7 @@ class RankConnection {
   struct Dispatch {
     MessageLog requests;
     std::shared_ptr<ExpertLease> lease;  // Null unless the client drops experts.
+    std::exception_ptr error;            // As in RequestBuffer.
     bool is_complete = false;
     bool is_refused = false;
   };

@@ -65,7 +65,7 @@ class ReplyBatch {
 class BorrowedTerms {
  public:
   BorrowedTerms(const std::shared_ptr<ReplyBatch>& replies, MemoryPool& pool)
-      : replies_(replies), storage_(pool.Allocate(replies->GetByteCount())) {}
+      : replies_(replies), storage_(pool.AllocateSparse(replies->GetByteCount())) {}
   BorrowedTerms(const BorrowedTerms&) = delete;
   BorrowedTerms& operator=(const BorrowedTerms&) = delete;
   ~BorrowedTerms() {

@@ -1,5 +1,7 @@
 #include "client/library/session_driver.h"
 
+#include "client/library/thread_start.h"
+
 namespace hulmesh::internal {
 
 SessionDriver::SessionDriver(const GroupDescription& group, StateDirectory state_directory,
@@ -15,7 +17,8 @@ SessionDriver::SessionDriver(const GroupDescription& group, StateDirectory state
 
 void SessionDriver::Start() {
   Update([](ClientSession& /*session*/, Time /*now*/) {});
-  timer_thread_ = std::jthread([this](const std::stop_token& stop) { RunTimers(stop); });
+  timer_thread_ = StartThread("timers", [this](const std::stop_token& stop) { RunTimers(stop); });
+  fetch_thread_ = StartThread("fetches", [this](const std::stop_token& stop) { RunFetches(stop); });
 }
 
 void SessionDriver::Stop() {
@@ -239,9 +242,6 @@ void SessionDriver::ClearReport() {
 
 void SessionDriver::FetchResults(const CallPointer& call, std::size_t rank_index) {
   fetch_tasks_.push_back({std::static_pointer_cast<ClientStep>(call), rank_index});
-  if (!fetch_thread_.joinable()) {
-    fetch_thread_ = std::jthread([this](const std::stop_token& stop) { RunFetches(stop); });
-  }
   has_fetch_task_.notify_one();
 }
 

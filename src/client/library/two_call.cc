@@ -68,6 +68,7 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
            std::tie(right.source, right.token_index, right.request_id);
   });
   AssignRows(requests, open_requests);
+  if (buffer.error) std::rethrow_exception(buffer.error);
   const std::size_t row_count = requests.empty() ? 0 : open_requests.rows.back() + 1;
   const std::size_t top_k = settings.top_k;
   ReceivedTokens tokens{.row_count = row_count, .dtype = ConvertDtype(dtype)};
@@ -122,6 +123,7 @@ void AppendSplitReplies(std::span<const ExpertReply> refusals, ByteView terms,
 
 void CollectRequests(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
                      const std::vector<bool>& is_dispatched) {
+  if (step.receive_error) std::rethrow_exception(step.receive_error);
   const std::size_t rank_count = group.ranks.size();
   std::vector<RequestBuffer> buffers(rank_count);
   std::size_t byte_count = 0;
@@ -136,12 +138,22 @@ void CollectRequests(const GroupDescription& group, ConnectionPool& connections,
   }
   std::vector<ReceivedTokens> received(rank_count);
   step.open_requests.resize(rank_count);
+  std::vector<std::exception_ptr> errors(rank_count);
   ForEachRank(rank_count, byte_count, [&](std::size_t index) {
     const RequestBuffer buffer = std::move(buffers[index]);
-    received[index] = DecodeRequests(group, step.description.dtype, buffer, connections[index],
-                                     step.open_requests[index]);
+    try {
+      received[index] = DecodeRequests(group, step.description.dtype, buffer, connections[index],
+                                       step.open_requests[index]);
+    } catch (const std::exception&) {
+      errors[index] = std::current_exception();
+    }
     received[index].rank = group.ranks[index];
   });
+  for (const std::exception_ptr& error : errors) {
+    if (!error) continue;
+    RefuseRequests(connections, step);
+    std::rethrow_exception(step.receive_error = error);
+  }
   step.received = std::make_shared<std::vector<ReceivedTokens>>(std::move(received));
 }
 
@@ -176,7 +188,7 @@ std::vector<std::optional<BorrowedTerms>> SendTerms(const GroupDescription& grou
     const bool has_term_per_row =
         rank_terms[index].size() == received[index].row_count * term_bytes;
     Reader reader(rank_terms[index]);
-    const OpenRequests requests = std::exchange(step.open_requests[index], {});
+    OpenRequests& requests = step.open_requests[index];
     const auto replies = std::make_shared<ReplyBatch>(ExpertReply{}, group.settings.hidden_size);
     Bytes split_replies;
     for (std::size_t begin = 0, end = 0; begin < requests.rows.size(); begin = end) {
@@ -194,10 +206,11 @@ std::vector<std::optional<BorrowedTerms>> SendTerms(const GroupDescription& grou
                            term_bytes, split_replies);
       }
     }
+    borrowed_terms[index].emplace(replies, *group.memory_pool);  // If it throws, they stay open.
     if (!split_replies.empty())
       connections[index].SendReplies(requests.connection_generation, split_replies);
-    borrowed_terms[index].emplace(replies, *group.memory_pool);
     connections[index].SendReplies(requests.connection_generation, replies);
+    requests = {};
   });
   return borrowed_terms;
 }

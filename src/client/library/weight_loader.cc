@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "client/library/thread_start.h"
 #include "io/retry.h"
 #include "protocol/limits.h"
 #include "topology/expert_sets.h"
@@ -32,7 +33,10 @@ WeightLoader::WeightLoader(const GroupDescription& group, const ClientOptions& o
       connections_(connections),
       experts_(experts),
       calls_(calls),
-      ranks_(group.ranks.size()) {}
+      ranks_(group.ranks.size()) {
+  if (placement_callback_ || load_experts_)
+    threads_.push_back(StartThread("loading experts", [this] { RunThread(); }));
+}
 
 void WeightLoader::AddRequest(std::size_t rank_index, std::uint64_t generation,
                               LoadExperts request) {
@@ -48,7 +52,11 @@ void WeightLoader::AddRequest(std::size_t rank_index, std::uint64_t generation,
   if (rank.requests.size() > 1) return;
   waiting_ranks_.push_back(rank_index);
   if (++busy_rank_count_ > threads_.size() && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { RunThread(); });
+    try {
+      threads_.emplace_back([this] { RunThread(); });
+    } catch (const std::system_error&) {
+      // The rank waits for one of the present threads.
+    }
   }
   has_work_.notify_one();
 }

@@ -28,7 +28,7 @@ void MemoryAdmission::ExpireCredits(Time now) {
 }
 
 std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
-  return std::min(kMaxCreditBytes, spare_bytes / kCreditsPerNode / node_count_);
+  return spare_bytes / kCreditsPerNode / node_count_;
 }
 
 // A buffer stays below half of what it leaves free, so the other kinds and the sources keep a part.
@@ -38,8 +38,11 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
   const std::uint64_t available_bytes = get_available_bytes_();
   const std::uint64_t spare_bytes =
       available_bytes - std::min(available_bytes, reserved_bytes_ + kMaxMarginBytes / 2);
-  buffer_credit_bytes_ = ComputeCredit(spare_bytes);
-  return std::min(used_bytes + buffer_credit_bytes_, spare_bytes / 2);
+  buffer_credit_bytes_ = std::min(kMaxCreditBytes, ComputeCredit(spare_bytes));
+  // A large buffer doubles, which keeps the measurements few.
+  const std::uint64_t growth_bytes =
+      std::max(buffer_credit_bytes_, std::min(used_bytes, ComputeCredit(spare_bytes)));
+  return std::min(used_bytes + growth_bytes, spare_bytes / 2);
 }
 
 std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
@@ -64,7 +67,7 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
                                "bytes available",
                                machine_, required_bytes, purpose, available_bytes)};
   }
-  credit_bytes = ComputeCredit(available_bytes - required_bytes);
+  credit_bytes = std::min(kMaxCreditBytes, ComputeCredit(available_bytes - required_bytes));
   if (&credit_bytes == &admission_credit_bytes_)
     peer_credit_bytes_ = (node_count_ - 1) * credit_bytes;
   return std::nullopt;

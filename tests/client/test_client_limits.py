@@ -1,0 +1,113 @@
+"""At a limit on memory or threads, a client's step waits or raises, and its process survives."""
+
+import contextlib
+import os
+import resource
+import time
+
+import numpy as np
+import pytest
+
+import hulmesh
+from client_process import ClientProcess
+from memory_limits import create_control_group, limit_process_memory
+from python_support import assert_results_equal, make_batch, run_script, start_small_cluster
+
+FLAGS = {"hidden": 4096, "experts": 8, "expert_mode": "client", "data_threads": 1, "fsync": False}
+
+
+def run_slow_expert(layer, expert, rows):
+    time.sleep(0.005)
+    return rows
+
+
+def make_batch_for_machine_0(client, token_count):
+    x, topk_idx, weights = make_batch(client.settings, token_count)
+    topk_idx[:] = np.arange(4)
+    return x, topk_idx, weights
+
+
+def exchange_zeros(client, token_count):
+    topk_idx = np.tile(np.arange(4), (token_count, 1))
+    x = np.zeros((token_count, client.settings.hidden_size), np.uint16)
+    client.exchange({1: (x, topk_idx, np.ones(topk_idx.shape, np.float32))})
+
+
+def dispatch_no_tokens(client):
+    handle = client.dispatch({0: make_batch(client.settings, 0)})
+    client.combine({0: handle[0].x}, handle)
+
+
+@pytest.mark.parametrize("has_control_group", [False, True])
+def test_worker_survives_large_step_of_another_job(has_control_group):
+    with (
+        create_control_group(80) if has_control_group else contextlib.nullcontext() as add_process,
+        start_small_cluster("2x1x1", **FLAGS) as cluster,
+        ClientProcess(cluster, [0], expert_fn=run_slow_expert) as worker,
+        cluster.connect([1], timeout=300) as client,
+    ):
+        batches = {1: make_batch_for_machine_0(client, 2000)}
+        if has_control_group:
+            add_process(worker.pid)
+        else:
+            limit_process_memory(worker.pid, 48)
+        result = client.exchange(batches)
+        assert_results_equal(result, batches, expert_fn=lambda layer, expert, rows: rows)
+
+
+def test_outputs_that_fit_no_memory_raise_with_both_sizes():
+    with (
+        start_small_cluster("2x1x1", **FLAGS) as cluster,
+        cluster.connect([0], expert_fn=run_slow_expert),
+        ClientProcess(cluster, [1]) as client,
+    ):
+        limit_process_memory(client.pid, 100)
+        with pytest.raises(hulmesh.Error, match=r"needs \d+ bytes of memory .* has \d+ bytes"):
+            client.call(exchange_zeros, 8192)
+        client.call(exchange_zeros, 8)
+
+
+@pytest.mark.parametrize("token_count", [5000, 12000])
+def test_received_tokens_that_fit_no_memory_cost_one_step(token_count):
+    """The smaller batch fits as it arrives, but not a second time in the order of its sources."""
+    with (
+        start_small_cluster("2x1x1", **FLAGS) as cluster,
+        ClientProcess(cluster, [0], world=[0, 1], timeout=300) as receiver,
+        cluster.connect([1], world=[0, 1], timeout=300) as sender,
+    ):
+
+        def send_tokens(count):
+            receiver.start_call(dispatch_no_tokens)
+            handle = sender.dispatch(
+                {1: make_batch_for_machine_0(sender, count)}, allow_refused=True
+            )
+            return sender.combine({1: handle[1].x}, handle)
+
+        limit_process_memory(receiver.pid, 64)
+        result = send_tokens(token_count)
+        assert result[1].refused.all()
+        assert result.lost_ranks == []
+        with pytest.raises(hulmesh.Error, match=r"needs \d+ bytes of memory .* has \d+ bytes"):
+            receiver.wait_for_call()
+        assert not send_tokens(10)[1].refused.any()
+        receiver.wait_for_call()
+
+
+def test_connect_names_the_thread_that_it_cannot_start():
+    script = """
+import resource, re
+size = int(re.search(r"VmSize:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+resource.setrlimit(resource.RLIMIT_AS, (size + (64 << 20), resource.RLIM_INFINITY))
+try:
+    hulmesh.connect(sys.argv[1], [0])
+except hulmesh.Error as error:
+    print(error)
+"""
+
+    def enlarge_stacks():
+        resource.setrlimit(resource.RLIMIT_STACK, (128 << 20, resource.RLIM_INFINITY))
+
+    with start_small_cluster("2x1x1") as cluster:
+        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        process = run_script(script, cluster.state_dir, preexec_fn=enlarge_stacks, env=environment)
+    assert "cannot start the client's thread" in process.stdout
