@@ -37,7 +37,8 @@ enum class Channel : std::uint8_t {
 
 // Why a host gives no term for a slot.
 enum class UnavailableReason : std::uint8_t {
-  // These two come from any machine of the tree. The source sends the token again.
+  // These three exclude no host, and may come from a relay. The source sends the token again.
+  kTermsMissing,  // The worker has returned none, because another slot of its request failed.
   kRowDropped,    // A buffer had no space for the token's row.
   kSumDropped,    // A buffer had no space for a sum of terms.
   kNoWorker,      // None is attached.

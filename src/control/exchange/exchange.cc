@@ -118,6 +118,7 @@ void Exchange::OpenSource(const CallId& call, ConnectionId connection, ClientId 
 
 void Exchange::AppendRows(const CallId& call, ByteView rows) {
   if (SourceTracker* source = FindSource(call)) source->AppendRows(rows);
+  WakeSource(call);
 }
 
 void Exchange::StartSource(const CallId& call, Time worker_deadline) {
@@ -129,6 +130,7 @@ void Exchange::StartSource(const CallId& call, Time worker_deadline) {
 
 void Exchange::DropSource(const CallId& call) {
   if (SourceTracker* source = FindSource(call)) source->Drop();
+  WakeSource(call);
 }
 
 void Exchange::CloseSource(const CallId& call) {
@@ -162,12 +164,17 @@ SourceState Exchange::GetSourceState(const CallId& call) const {
   return found == sources_.end() ? SourceState{} : found->second.GetState();
 }
 
-std::vector<CallId> Exchange::TakeChangedCalls() {
+std::vector<CallId> Exchange::TakeChangedCalls(bool is_durable) {
   CollectBackupChanges();
-  std::vector<CallId> calls = std::exchange(context_.changed_calls, {});
+  std::vector<CallId> calls;
+  std::erase_if(context_.changed_calls, [&](const CallId& call) {
+    const SourceTracker* source = FindSource(call);
+    if (source != nullptr && source->IsDurable() != is_durable) return false;
+    if (source != nullptr) calls.push_back(call);
+    return true;
+  });
   std::ranges::sort(calls);
   calls.erase(std::unique(calls.begin(), calls.end()), calls.end());
-  std::erase_if(calls, [&](const CallId& call) { return !sources_.contains(call); });
   return calls;
 }
 
@@ -245,18 +252,24 @@ void Exchange::Poll(bool is_serving) {
   ReceiveEvents();
   worker_.Poll();
   if (!is_serving) return;
-  for (auto entry = active_sources_.begin(); entry != active_sources_.end();) {
+  std::ranges::sort(woken_calls_);
+  for (const CallId& call : woken_calls_) {
+    const auto entry = active_sources_.find(call);
+    if (entry == active_sources_.end()) continue;
     entry->second->Poll();
-    entry = entry->second->IsIdle() ? active_sources_.erase(entry) : std::next(entry);
+    if (entry->second->IsIdle()) active_sources_.erase(entry);
   }
+  woken_calls_.clear();
 }
 
 bool Exchange::NeedsPoll() const {
+  const auto needs_poll = [&](const CallId& call) {
+    const auto entry = active_sources_.find(call);
+    return entry != active_sources_.end() && entry->second->NeedsPoll();
+  };
   return worker_.HasPendingLoad() ||
-         (snapshot_.is_serving && (!context_.changed_calls.empty() ||
-                                   std::ranges::any_of(active_sources_, [](const auto& entry) {
-                                     return entry.second->NeedsPoll();
-                                   })));
+         (snapshot_.is_serving &&
+          (!context_.changed_calls.empty() || std::ranges::any_of(woken_calls_, needs_poll)));
 }
 
 void Exchange::ReceiveEvents() {
@@ -273,6 +286,7 @@ template <typename SourceEvent>
 void Exchange::HandleEvent(std::size_t shard_index, SourceEvent event) {
   SourceTracker* source = FindSource(event.source.call);
   if (source != nullptr && source->GetId() == event.source) source->HandleEvent(shard_index, event);
+  WakeSource(event.source.call);
 }
 
 void Exchange::HandleEvent(std::size_t /*shard_index*/, shard_event::CallInspected event) {
@@ -280,6 +294,8 @@ void Exchange::HandleEvent(std::size_t /*shard_index*/, shard_event::CallInspect
   shard_event::CallInspected& total = found->second.result;
   total.wait.has_open_requests |= event.wait.has_open_requests;
   total.wait.loading_hosts = total.wait.loading_hosts | event.wait.loading_hosts;
+  total.wait.machines_without_memory =
+      total.wait.machines_without_memory | event.wait.machines_without_memory;
   total.wait.awaited_hosts = total.wait.awaited_hosts | event.wait.awaited_hosts;
   for (int port = 0; port < kPortCount; ++port) {
     total.telemetry.links[port].step_bytes += event.telemetry.links[port].step_bytes;
@@ -308,6 +324,12 @@ SourceTracker* Exchange::FindSource(const CallId& call) {
 
 void Exchange::ActivateSource(SourceTracker& source) {
   if (!source.IsIdle()) active_sources_.emplace(source.GetId().call, &source);
+  WakeSource(source.GetId().call);
+}
+
+void Exchange::WakeSource(const CallId& call) {
+  if (active_sources_.contains(call) && (woken_calls_.empty() || woken_calls_.back() != call))
+    woken_calls_.push_back(call);
 }
 
 void Exchange::CollectBackupChanges() {
@@ -317,6 +339,7 @@ void Exchange::CollectBackupChanges() {
     context_.changed_calls.push_back(call);
     if (std::optional<Failure> failure = context_.store.GetBackupState(call).failure) {
       source->Fail(std::move(*failure));
+      WakeSource(call);
     }
   }
 }

@@ -71,9 +71,9 @@ class Exchange {
 
   // Returns the default state if there is no source, or if it was dropped.
   [[nodiscard]] SourceState GetSourceState(const CallId& call) const;
-  // Returns the calls whose SourceState may have changed since the last time. Call it after the
-  // store's Poll.
-  [[nodiscard]] std::vector<CallId> TakeChangedCalls();
+  // Returns the durable calls, or the others, whose SourceState may have changed since the last
+  // time. Call it after the store's Poll.
+  [[nodiscard]] std::vector<CallId> TakeChangedCalls(bool is_durable = true);
   // These two call their handler once all shards have answered, in Poll or HandleRegistryChanged.
   // They also work on a machine without a source.
   void RequestWait(const CallId& call, std::function<void(const CallWait&)> handle_wait);
@@ -133,6 +133,8 @@ class Exchange {
   [[nodiscard]] SourceTracker* FindSource(const CallId& call);
   // Adds the source to `active_sources_` unless it is idle.
   void ActivateSource(SourceTracker& source);
+  // Makes the next Poll visit the call's source, if that is active.
+  void WakeSource(const CallId& call);
   void CollectBackupChanges();
 
   ExchangeContext context_;
@@ -144,6 +146,7 @@ class Exchange {
   ForwardingSnapshot snapshot_;  // A copy of the latest published one.
   std::map<CallId, SourceTracker> sources_;
   std::map<CallId, SourceTracker*> active_sources_;
+  std::vector<CallId> woken_calls_;  // Their sources have had input since the previous Poll.
   std::uint64_t source_count_ = 0;
   std::map<std::uint64_t, Inspection> inspections_;  // By request id.
   std::uint64_t inspection_count_ = 0;

@@ -79,8 +79,22 @@ TEST_F(FlowControlTest, HostWithoutMemoryTakesFewRequestsAndRefusesNothing) {
   RemoveMemory(1);
   StartCall(0, MakeBatch(50, kNoExpert));
   EXPECT_EQ(machines[1].requests.size(), 2);
+  EXPECT_EQ(DescribeWait(0, kCall).machines_without_memory.ToString(), "[1]");
   AnswerAllRequests();
   ExpectResults(0, 50, 1);
+}
+
+TEST_F(FlowControlTest, SumsWhoseTokensAreLostDisplaceNoSumOfALaterEpoch) {
+  config.policy = Policy::kStaticTree;  // Machine 1 then adds the terms of machine 3 to its own.
+  StartWorkers({1, 3});
+  StartCall(0, MakeBatch(50, 1));
+  AnswerRequests({1});
+  ASSERT_GT(machines[1].GetOpenTokenCount(), 4);
+  RemoveMemory(1);
+  GetExchange(0).SetLinks({{{MakeLinkId(1, 0), registry.epoch}}});
+  BeginEpoch(/*readmitted=*/2);
+  AnswerAllRequests();
+  ExpectResults(0, 50, 31);
 }
 
 TEST_F(FlowControlTest, TokenReturnsToWorkerThatLackedMemory) {

@@ -33,6 +33,7 @@ class SourceTracker {
   void Fail(Failure failure);
 
   [[nodiscard]] const SourceId& GetId() const { return id_; }
+  [[nodiscard]] bool IsDurable() const { return tag_.IsDurable(); }
   [[nodiscard]] bool IsDropped() const { return is_dropped_; }
   [[nodiscard]] bool IsStoring() const { return phase_ == Phase::kStoring; }
   // True if Poll has nothing to do before the next Start or EndEpoch.

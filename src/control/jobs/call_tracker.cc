@@ -469,6 +469,7 @@ CallProgress CallTracker::MakeProgress(const Inquiry& inquiry, const CallWait& w
   CallProgress progress{inquiry.call,      inquiry.version,        CallPhase::kNotSubmitted,
                         std::nullopt,      wait.has_open_requests, wait.awaited_holders,
                         wait.loading_hosts};
+  progress.machines_without_memory = wait.machines_without_memory;
   const auto job_calls = job_calls_.find(inquiry.call.job);
   if (job_calls == job_calls_.end()) return progress;
   if (job_calls->second.skipped_call == inquiry.call.index) progress.phase = CallPhase::kFinished;

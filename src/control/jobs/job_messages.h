@@ -146,8 +146,9 @@ struct CallProgress {
   bool is_client_paused = false;  // That of this rank.
   bool needs_join = false;        // The call fails with kJoin, whatever its `shape`.
   std::uint32_t token_count = 0;
+  MachineSet machines_without_memory;  // As in CallWait.
   HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts,
-                 is_client_paused, needs_join, token_count)
+                 is_client_paused, needs_join, token_count, machines_without_memory)
 };
 
 // From the root to all members.

@@ -43,9 +43,11 @@ void NonDurableCalls::HandleMessage(const Caller& caller, Submit submit) {
                        "call {} is submitted twice or out of order", id.index);
   job_state.end_index = id.index + 1;
   job_state.connection = caller.connection;
-  AbandonCalls(id.job, [&](CallIndex index, const OpenCall& /*call*/) {
+  const auto is_closed = [&](CallIndex index, const OpenCall& /*call*/) {
     return index + submit.open_call_count <= id.index;
-  });
+  };
+  if (!job_state.calls.empty() && std::apply(is_closed, *job_state.calls.begin()))
+    AbandonCalls(id.job, is_closed);
   const Duration timeout = std::chrono::milliseconds(submit.timeout_milliseconds);
   job_state.calls[id.index] = {.connection = caller.connection,
                                .client = caller.client,
@@ -125,11 +127,29 @@ void NonDurableCalls::HandleRegistryChanged() {
   }
 }
 
+std::map<CallIndex, NonDurableCalls::OpenCall>::iterator NonDurableCalls::PollCall(
+    JobId job, JobState& job_state, std::map<CallIndex, OpenCall>::iterator call) {
+  if (AdvanceCall({job, call->first}, call->second, job_state)) return job_state.calls.erase(call);
+  job_state.min_deadline = std::min(job_state.min_deadline, call->second.deadline);
+  job_state.has_polled_calls |= call->second.start_time == kNever || call->second.inquiry ||
+                                exchange_.GetSourceState({job, call->first}).are_tokens_finished;
+  return std::next(call);
+}
+
+// A call that only waits for its tokens costs a round nothing, unless it is its job's oldest.
 void NonDurableCalls::Poll() {
+  for (const CallId& id : exchange_.TakeChangedCalls(/*is_durable=*/false)) {
+    if (FindCall(id) == nullptr) continue;
+    JobState& job_state = jobs_.at(id.job);
+    PollCall(id.job, job_state, job_state.calls.find(id.index));
+  }
   for (auto& [job, job_state] : jobs_) {
-    for (auto call = job_state.calls.begin(); call != job_state.calls.end();) {
-      const bool has_ended = AdvanceCall({job, call->first}, call->second, job_state);
-      call = has_ended ? job_state.calls.erase(call) : std::next(call);
+    if (std::exchange(job_state.has_polled_calls, false) || now_ >= job_state.min_deadline) {
+      job_state.min_deadline = kNever;
+      for (auto call = job_state.calls.begin(); call != job_state.calls.end();)
+        call = PollCall(job, job_state, call);
+    } else if (!job_state.calls.empty() && now_ >= job_state.calls.begin()->second.slow_time) {
+      PollCall(job, job_state, job_state.calls.begin());
     }
     SendReport(job, job_state);
   }
@@ -249,6 +269,7 @@ bool NonDurableCalls::CanEndInquiry(const CallInquiry& inquiry) const {
 void NonDurableCalls::EndInquiry(const CallId& id, OpenCall& call, JobState& job_state) {
   const CallInquiry inquiry = std::exchange(call.inquiry, std::nullopt).value();
   std::string awaited = DescribeWait(call, inquiry);
+  if (inquiry.wait) awaited += DescribeLackOfMemory(inquiry.wait->machines_without_memory);
   if (inquiry.is_expired) {
     call.failure = {FailureCode::kTimeout, std::string(kTimeoutPrefix) + awaited};
     return;
@@ -298,10 +319,11 @@ std::size_t NonDurableCalls::GetOpenCallCount(JobId job) const {
 Time NonDurableCalls::GetNextDeadline() const {
   Time deadline = summary_time_;
   for (const auto& [job, job_state] : jobs_) {
-    if (!job_state.calls.empty())
-      deadline = std::min(deadline, job_state.calls.begin()->second.slow_time);
+    if (job_state.calls.empty()) continue;
+    deadline =
+        std::min({deadline, job_state.min_deadline, job_state.calls.begin()->second.slow_time});
+    if (!job_state.has_polled_calls) continue;
     for (const auto& [index, call] : job_state.calls) {
-      deadline = std::min(deadline, call.failure ? now_ : call.deadline);
       if (call.inquiry)
         deadline = std::min(deadline, CanEndInquiry(*call.inquiry) ? now_ : call.inquiry->deadline);
       if (call.start_time == kNever && now_ < job_state.worker_deadline)

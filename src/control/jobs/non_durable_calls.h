@@ -67,6 +67,8 @@ class NonDurableCalls {
     std::map<CallIndex, OpenCall> calls;
     RankReport report;
     bool is_report_due = false;
+    Time min_deadline = kNever;     // No call has an earlier one.
+    bool has_polled_calls = false;  // Some wait for something other than their tokens.
   };
 
   // Returns nullptr unless `client` has this rank, and it is active.
@@ -75,6 +77,9 @@ class NonDurableCalls {
   // Ends the calls of `job` that `is_lost` selects, as those of a lost rank.
   template <typename Predicate>
   void AbandonCalls(JobId job, Predicate is_lost);
+  // Advances the call and erases it if it has ended. Returns the next one.
+  std::map<CallIndex, OpenCall>::iterator PollCall(JobId job, JobState& job_state,
+                                                   std::map<CallIndex, OpenCall>::iterator call);
   // Returns whether the call has ended.
   [[nodiscard]] bool AdvanceCall(const CallId& id, OpenCall& call, JobState& job_state);
   void StartCall(const Job& job, const CallId& id, OpenCall& call, JobState& job_state);

@@ -13,16 +13,24 @@ MachineSet FindLateWorkers(const std::map<MachineId, CallProgress>& answers) {
   return workers;
 }
 
+std::string DescribeLackOfMemory(const MachineSet& machines) {
+  if (machines.IsEmpty()) return {};
+  return fmt::format("; machines {} or their workers lack memory, and take few tokens at a time",
+                     machines.ToString());
+}
+
 Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
                      const std::map<MachineId, CallProgress>& answers,
                      const std::map<MachineId, CallProgress>& latest_answers) {
   std::map<CallPhase, MachineSet> ranks_by_phase;
   MachineSet silent_machines = members;
   MachineSet late_holders;
+  MachineSet machines_without_memory;
   std::optional<CallShape> shape;
   for (const auto& [machine, answer] : answers) {
     silent_machines.Erase(machine);
     if (call_ranks.Contains(machine)) ranks_by_phase[answer.phase].Insert(machine);
+    machines_without_memory = machines_without_memory | answer.machines_without_memory;
     late_holders = late_holders | answer.awaited_holders;
     if (!answer.shape || answer.needs_join) continue;
     if (!shape) shape = answer.shape;
@@ -50,7 +58,10 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
   const std::uint64_t label = shape ? shape->label : 0;
   for (const auto& [machines, format] : causes) {
     if (machines.IsEmpty()) continue;
-    return {FailureCode::kTimeout, fmt::format(fmt::runtime(format), machines.ToString()), label};
+    return {FailureCode::kTimeout,
+            fmt::format(fmt::runtime(format), machines.ToString()) +
+                DescribeLackOfMemory(machines_without_memory),
+            label};
   }
   return {FailureCode::kTimeout, "the finished step is not recorded yet", label};
 }

@@ -20,4 +20,7 @@ namespace hulmesh {
 [[nodiscard]] std::optional<std::string> DiagnosePause(
     const MachineSet& ranks, const std::map<MachineId, CallProgress>& answers);
 
+// Returns a clause that follows a diagnosis, or an empty string if there are no such `machines`.
+[[nodiscard]] std::string DescribeLackOfMemory(const MachineSet& machines);
+
 }  // namespace hulmesh

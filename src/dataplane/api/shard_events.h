@@ -22,6 +22,7 @@ struct CallWait {
   MachineSet loading_hosts;  // This rank's tokens wait for these workers to connect or to load.
   MachineSet
       awaited_hosts;  // The hosts of this rank's unfinished one-call tokens, if it has kept them.
+  MachineSet machines_without_memory;  // They, or their workers, have dropped this rank's tokens.
 };
 
 namespace shard_event {

@@ -57,7 +57,7 @@ void RetainedRequest::ForwardReply(ByteView terms) {
     if (failed_slots_ != 0 && (slots & failed_slots_) == 0) {
       // The reply lacks these terms although their experts work. Only a worker can be asked again.
       relay->AddUnavailableSlots(handle, slots, slots,
-                                 relay->GetTag().is_two_call == 0 ? UnavailableReason::kSumDropped
+                                 relay->GetTag().is_two_call == 0 ? UnavailableReason::kTermsMissing
                                                                   : UnavailableReason::kFailed);
     } else if (slots == slots_ || failed_slots_ != 0) {
       ApplyExpertReply({.failed_slots = slots & failed_slots_,

@@ -59,7 +59,8 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
       traffic_(traffic),
       buffers_(buffers),
       listener_(listener),
-      total_open_token_count_(&total_open_token_count) {
+      total_open_token_count_(&total_open_token_count),
+      counts_one_call_sums_(tag.is_two_call == 0 && tag.epoch == transport.GetEpoch()) {
   stream_.owner = this;
 }
 
@@ -69,7 +70,8 @@ Relay::~Relay() {
   transport_.CloseStream(stream_);
 }
 
-void Relay::MoveOpenTokenCount(std::size_t& total_open_token_count) {
+void Relay::EndEpoch(std::size_t& total_open_token_count) {
+  if (std::exchange(counts_one_call_sums_, false)) buffers_.one_call_sum_count -= held_sum_count_;
   const std::size_t count = open_token_count_ + transit_token_count_;
   *std::exchange(total_open_token_count_, &total_open_token_count) -= count;
   total_open_token_count += count;
@@ -128,8 +130,7 @@ const Relay::Entry* Relay::FindEntry(const ReceivedRecord& record) const {
 bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
   if (record.GetType() == RecordType::kDispatch) {
     auto header = ReadHeader<DispatchHeader>(record.head);
-    Require<CorruptData>(!record.payload.bytes.empty(), "dispatch size={} is too small",
-                         record.head.size());
+    if (record.payload.bytes.empty()) return false;
     const ByteView route = record.head.subspan(sizeof(header));
     const std::optional<Port> child_port = FindTransitPort(route);
     const ReturnHandle handle(header.handle);
@@ -215,8 +216,9 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
         "route has slot={} expert={}", slot.slot, slot.expert);
   }
   const bool is_two_call = GetTag().is_two_call != 0;
-  // A host computes no terms that its queue would not take.
+  // A detour drops only the row. A host computes no terms that its queue would not take.
   const bool has_space =
+      !row.bytes.empty() &&
       std::ranges::all_of(children,
                           [&](const auto& child) { return HasQueueSpace(child.first); }) &&
       (local_slots.empty() || is_two_call || HasQueueSpace(parent_port));
@@ -224,8 +226,9 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   for (const auto& [port, subtree] : children) SendDispatch(port, header, subtree, row);
   thread_local Bytes buffer;
   const ByteView plain_row =
-      local_slots.empty() ? ByteView()
-                          : DecodeRow(GetTag().dtype, config_.hidden_size, row.bytes, buffer);
+      local_slots.empty() || !has_space
+          ? ByteView()
+          : DecodeRow(GetTag().dtype, config_.hidden_size, row.bytes, buffer);
   Entry& entry = entries_[handle];
   entry.slots = reader.GetSlots();
   entry.missing_slots = entry.slots;
@@ -254,19 +257,19 @@ bool Relay::HasQueueSpace(Port port) {
          buffers_.queue_limit.HasSpace(transport_.GetStreamByteCount());
 }
 
-// The sums of a two-call step may wait for a caller that waits for another step. So each such step,
-// and all other steps together, can always hold the sums of one token.
+// The sums of a two-call step may wait for a caller that waits for another step, and those of an
+// earlier epoch for an answer that is lost. So each such relay, and all others together, can always
+// hold the sums of one token.
 bool Relay::HasSumSpace() {
   return buffers_.sum_limit.HasSpace(buffers_.held_sum_bytes) ||
-         (GetTag().is_two_call != 0 ? held_sum_count_ : buffers_.one_call_sum_count) <
-             config_.top_k;
+         (counts_one_call_sums_ ? buffers_.one_call_sum_count : held_sum_count_) < config_.top_k;
 }
 
 void Relay::CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count) {
   held_sum_count_ += count;
   held_sum_bytes_ += byte_count;
   buffers_.held_sum_bytes += byte_count;
-  if (GetTag().is_two_call == 0) buffers_.one_call_sum_count += count;
+  if (counts_one_call_sums_) buffers_.one_call_sum_count += count;
 }
 
 void Relay::ClearSums(Entry& entry) {
@@ -398,16 +401,31 @@ void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots,
              payload);
 }
 
+Bytes Relay::MakeSumDropRecord(CombineHeader header) const {
+  const UnavailableSlots drop{header.slots, machine_, UnavailableReason::kSumDropped};
+  header.header = {RecordType::kUnavailable, sizeof(header) + sizeof(drop)};
+  return ConcatenateBytes({{ViewAsBytes(header), ViewAsBytes(drop)}});
+}
+
+Bytes Relay::ReplaceDetouredRecord(Port port, ByteView record) {
+  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+  if (type == RecordType::kUnavailable || type == RecordType::kDelivered || HasQueueSpace(port))
+    return {};
+  if (type != RecordType::kDispatch) return MakeSumDropRecord(ReadHeader<CombineHeader>(record));
+  const ByteView head = record.first(record.size() - GetPayload(record).size());
+  Bytes replacement(head.begin(), head.end());
+  StoreUnaligned(replacement.data(), RecordHeader(type, head.size()));
+  return replacement;
+}
+
 void Relay::SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload) {
   const RecordType type = header.header.GetType();
   const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
   if (has_sum && !HasQueueSpace(port)) {
-    const UnavailableSlots drop{header.slots, machine_, UnavailableReason::kSumDropped};
-    CombineHeader drop_header = header;
-    drop_header.header = {RecordType::kUnavailable, sizeof(header) + sizeof(drop)};
+    const Bytes bytes = MakeSumDropRecord(header);
+    const ReceivedRecord record = SplitRecord(bytes);
     return transport_.SendStepRecord(stream_, port, ByteCategory::kCombine, /*priority=*/0,
-                                     {ViewAsBytes(drop_header)},
-                                     MakeHashedBytes(ViewAsBytes(drop)));
+                                     {record.head}, record.payload);
   }
   if (has_sum) traffic_.AddCombine(header.slots, header.header.GetSize());
   transport_.SendStepRecord(stream_, port, ByteCategory::kCombine,

@@ -48,7 +48,7 @@ struct RelayBuffers {
   BufferLimit queue_limit;
   BufferLimit sum_limit;
   std::ptrdiff_t held_sum_bytes = 0;
-  std::ptrdiff_t one_call_sum_count = 0;  // Of those sums.
+  std::ptrdiff_t one_call_sum_count = 0;  // Of those sums, in the current epoch.
 };
 
 // No method may start a token.
@@ -93,13 +93,16 @@ class Relay {
   [[nodiscard]] const StepTag& GetTag() const { return stream_.tag; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return open_token_count_; }
   // From now on, `total_open_token_count` includes its open tokens instead of the previous total.
-  void MoveOpenTokenCount(std::size_t& total_open_token_count);
+  void EndEpoch(std::size_t& total_open_token_count);
 
   // Sends one of this machine's tokens down `route`, which must have at least one slot.
   void StartToken(std::uint32_t source_handle, std::uint32_t token_index, std::uint8_t progress,
                   ByteView route, ByteView row);
   // Takes consecutive dispatch and combine records.
   void HandleRecords(Port port, std::span<const ReceivedRecord> records);
+  // Takes a record that a detour is about to queue for `port`. If the queue has no space for it,
+  // returns a small record that reports the drop, and otherwise an empty one.
+  [[nodiscard]] Bytes ReplaceDetouredRecord(Port port, ByteView record);
   // Answers `slots` with BF16 rows whose sum stands for them: at least one, and at most one a slot.
   void AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms);
   // The same without a copy: the caller writes a BF16 row for each slot, and then answers them.
@@ -148,6 +151,7 @@ class Relay {
   void SendSum(const Entry& entry, std::span<const PartialSumView> sums);
   void SendToParent(const Entry& entry, RecordType type, SlotMask slots,
                     const HashedBytes& payload);
+  [[nodiscard]] Bytes MakeSumDropRecord(CombineHeader header) const;
   // Replaces a sum for which the queue has no space.
   void SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload);
 
@@ -164,6 +168,7 @@ class Relay {
   std::size_t open_token_count_ = 0;     // With an entry.
   std::size_t transit_token_count_ = 0;  // Without one.
   std::size_t* total_open_token_count_;
+  bool counts_one_call_sums_;  // In `buffers_`.
   std::ptrdiff_t held_sum_count_ = 0;
   std::ptrdiff_t held_sum_bytes_ = 0;
 };

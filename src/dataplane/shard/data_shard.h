@@ -49,6 +49,10 @@ class DataShard final : private StepRecordHandler {
   [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
   void HandleStepRecords(StepStream& stream, Port port,
                          std::span<const ReceivedRecord> records) override;
+  [[nodiscard]] Bytes ReplaceDetouredRecord(StepStream& stream, Port port,
+                                            ByteView record) override {
+    return Relay::GetOwner(stream).ReplaceDetouredRecord(port, record);
+  }
 
   void Apply(shard_command::InstallSnapshot command);
   void Apply(shard_command::EndEpoch command);

@@ -87,7 +87,7 @@ void Step::HandleCallerReply(ConnectionId connection, const ExpertReply& reply) 
 
 void Step::EndEpoch() {
   if (source_) source_->EndEpoch();
-  for (Relay& relay : relays_) relay.MoveOpenTokenCount(context_.earlier_open_token_count);
+  for (Relay& relay : relays_) relay.EndEpoch(context_.earlier_open_token_count);
 }
 
 void Step::CloseEarlierRelays() {
@@ -98,7 +98,7 @@ void Step::CloseEarlierRelays() {
 }
 
 CallWait Step::DescribeWait() const {
-  CallWait wait;
+  CallWait wait{.machines_without_memory = machines_without_memory_};
   if (source_) {
     wait.loading_hosts = source_->FindLoadingHosts();
     wait.awaited_hosts = source_->FindAwaitedHosts();
@@ -150,6 +150,10 @@ Delivery Step::RunExperts(const ExpertWork& work) {
 void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                                std::span<const UnavailableSlots> unavailable,
                                std::span<const PartialSumView> sums) {
+  for (const UnavailableSlots& answer : unavailable) {
+    if (IsDrop(answer.reason) && answer.reason != UnavailableReason::kTermsMissing)
+      machines_without_memory_.Insert(answer.host);
+  }
   if (source_ && source_->IsSendingThrough(relay))
     source_->HandleTokenComplete(source_handle, unavailable, sums);
 }

@@ -74,6 +74,7 @@ class Step final : private RelayListener {
   std::optional<SourceId> caller_source_;     // Until it fails or is dropped.
   bool has_passed_barrier_ = false;           // Of that source.
   std::vector<std::uint32_t> expert_counts_;  // By expert; empty until a token needs one here.
+  MachineSet machines_without_memory_;        // As in CallWait.
 };
 
 }  // namespace hulmesh

@@ -250,6 +250,7 @@ void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView conte
   const Port port = path[header.next_hop++];
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
   RecordAttributes record;
+  Bytes replacement;
   if (header.channel == Channel::kDetour) {
     const std::uint16_t priority = ReadHeader<DetourHeader>(content).priority;
     record = ClassifyRecord(content.subspan(sizeof(DetourHeader)));
@@ -258,9 +259,17 @@ void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView conte
       if (stream == nullptr) return;
       record.priority = priority;
       record.stream = stream;
+      replacement = step_handler_->ReplaceDetouredRecord(*stream, port,
+                                                         content.subspan(sizeof(DetourHeader)));
     }
   } else {
     ClassifyRouted(header.channel, content, record);
+  }
+  if (!replacement.empty()) {
+    content = content.first(sizeof(DetourHeader));
+    suffix = replacement;
+    header.header = {RecordType::kRouted,
+                     sizeof(header) + path.size() + content.size() + suffix.size()};
   }
   const RecordParts parts{ViewAsBytes(header), path, content, suffix};
   IsOrdered(header.channel) ? EnqueueInOrder(port, record, parts) : Enqueue(port, record, parts);

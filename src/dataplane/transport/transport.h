@@ -53,6 +53,12 @@ class StepRecordHandler {
   // Takes consecutive dispatch and combine records.
   virtual void HandleStepRecords(StepStream& stream, Port port,
                                  std::span<const ReceivedRecord> records) = 0;
+  // Returns a record that takes the place of one that another machine's detour sends on through
+  // `port`, or an empty one to keep that.
+  [[nodiscard]] virtual Bytes ReplaceDetouredRecord(StepStream& /*stream*/, Port /*port*/,
+                                                    ByteView /*record*/) {
+    return {};
+  }
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
