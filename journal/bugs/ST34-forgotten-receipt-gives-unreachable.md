@@ -1,4 +1,4 @@
-# ST34: an expired result is unreachable while a machine is absent (no bug)
+# ST34: an expired result is unreachable while a machine is absent
 
 ## Found by
 
@@ -10,9 +10,16 @@ A rank received a step and then left 1,500 steps unclaimed. While another machin
 
 ## Cause
 
-The cluster remembers 1,024 ranges of a rank's receipts. Without the receipt, it cannot always tell this step from an unclaimed one whose only copy is on the absent machine,
-as after a change of the rank's tracker.
+The cluster remembered 1,024 ranges of a rank's receipts. Without the receipt, it cannot tell this step from an unclaimed one whose only copy is on the absent machine.
 
 ## Fix
 
-None to the code: *expired* would be a wrong, final answer for that unclaimed step, whereas *unreachable* promises no rows. The store's README had omitted the case.
+Beyond 1,024 ranges, only those that are older than `--retain-unclaimed` are forgotten. The others are separated by stored results, so they grow only with the stored data.
+
+## Cost
+
+16 bytes in each state record for each such gap. A rank's receipts must fit one message, so the old answer remains beyond 32,768 separate unexpired gaps of one rank.
+
+## Test
+
+`RetentionTest.ReceivedResultIsNotCalledUnreachableAfterManyUnclaimedSteps`.

@@ -17,11 +17,9 @@ Two statements contradicted each other. The manual also promises that the copies
 
 None can keep both statements: with `--copies` racks among the members, every set of holders in distinct racks includes the full one. A commit
 on fewer racks would acknowledge results that the loss of one rack destroys, and with two hosts the loss of one disk. The step fails, which loses
-nothing, and its error names the machines without space. The README lists it as a known issue. The host's own status has `low_disk`.
-An operator who accepts fewer racks can drain or stop that host.
+nothing, and its error names the machines without space. The manual states it, and a dead rack has the same effect (ST400). The host's own status has `low_disk`.
+An operator who accepts fewer racks can drain that host.
 
 ## Test
 
 `BackupTest.StepFailsIfTheOnlyOtherRackIsFull`.
-
-`BackupTest.OneFullDiskFailsNoStepOnTwoRacks` asserts the fault table's statement, and is an expected failure.

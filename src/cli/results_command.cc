@@ -26,9 +26,11 @@ internal::RequestLimits MakeLimits(const ResultsOptions& options) {
 std::vector<StoredStep> ListSteps(internal::ClusterRequests& requests,
                                   const ResultsOptions& options) {
   std::vector<StoredStep> steps;
-  for (StepId first_step = 0;;) {
+  // While jobs commit, no page is empty.
+  const StepId end_step = requests.GetStatus(MakeLimits(options)).decided_step_count;
+  for (StepId first_step = 0; first_step < end_step;) {
     std::vector<StoredStep> page = requests.ListResults(first_step, MakeLimits(options));
-    if (page.empty()) return steps;
+    if (page.empty()) break;
     first_step = page.back().step + 1;
     for (StoredStep& step : page) {
       if (!options.selects_unclaimed || !step.unclaimed_ranks.IsEmpty()) {
@@ -36,6 +38,7 @@ std::vector<StoredStep> ListSteps(internal::ClusterRequests& requests,
       }
     }
   }
+  return steps;
 }
 
 void PrintJson(const std::vector<StoredStep>& steps) {

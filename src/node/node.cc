@@ -149,8 +149,15 @@ void Node::HandleOutput(int /*shard_index*/, const plane_output::BackupReceived&
   try {
     parts_->store->HandleBackupBlock(output.epoch, output.sender, output.block);
   } catch (const CorruptData& error) {
-    parts_->environment.Log(LogLevel::kWarning, fmt::format("a backup of machine {} is invalid: {}",
-                                                            output.sender, error.what()));
+    // As for such bytes on the node's own connection. The reset of any link begins an epoch, in
+    // which the source sends the rows again.
+    const ClusterState& state = parts_->state;
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (!state.record.IsLive(MakeLinkId(state.machine, port))) continue;
+      return ResetLink(
+          port, LogLevel::kWarning,
+          fmt::format("a backup of machine {} is invalid: {}", output.sender, error.what()));
+    }
   }
 }
 

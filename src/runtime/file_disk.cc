@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -104,6 +105,9 @@ FileDisk::FileDisk(std::filesystem::path directory, bool fsync, std::filesystem:
       completion_event_(
           CheckSystemCall(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")) {
   CreatePrivateDirectory(directory_);
+  struct stat status {};
+  CheckSystemCall(stat(directory_.c_str(), &status), "query {}", directory_.native());
+  file_system_id_ = status.st_dev;
   budget_.MeasureEtcdMembers();
   for (const FileDescription& file : FileDisk::ListFiles()) {
     if (ParseSegmentName(file.name)) writer_.WatchFile(file.name);
@@ -229,7 +233,7 @@ void FileDisk::WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t s
 }
 
 void FileDisk::StartWriteBack() {
-  if (!fsync_) return;
+  if (!fsync_ || IsBacklogged()) return;
   const std::size_t size = staged_.size - staged_.size % kDiskBlockBytes;
   if (size > 0) writer_.SubmitOperation(TakeStagedBytes(size));
 }

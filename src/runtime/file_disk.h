@@ -27,6 +27,7 @@ class FileDisk final : public Disk {
   std::vector<FileDescription> ListFiles() override;
   std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                std::size_t size) override;
+  [[nodiscard]] std::uint64_t GetFileSystemId() const override { return file_system_id_; }
   std::uint64_t GetFreeBytes() override;
   bool IsEtcdShortOfSpace() override;
   [[nodiscard]] std::uint64_t GetMaxFileBytes() const override {
@@ -39,6 +40,7 @@ class FileDisk final : public Disk {
   void Write(ByteView head, ByteView tail) override;
   void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) override;
   void StartWriteBack() override;
+  [[nodiscard]] bool IsBacklogged() const override { return writer_.IsBacklogged(); }
   SyncId StartSync(Time now) override;
   SyncId PollSyncs(Time now) override;
   [[nodiscard]] Duration GetBusyTime() const override { return writer_.GetBusyTime(); }
@@ -53,6 +55,7 @@ class FileDisk final : public Disk {
 
   const std::filesystem::path directory_;
   const bool fsync_;
+  std::uint64_t file_system_id_ = 0;
   DiskBudget budget_;
   Time measurement_time_{};  // The earliest for the next measurement of etcd's members.
   std::future<void> measurement_;

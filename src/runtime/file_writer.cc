@@ -20,6 +20,10 @@ constexpr std::size_t kMaxBatchOperationCount = 16;
 constexpr std::size_t kMinWakeOperationCount = 4;
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
+std::size_t GetBufferBytes(const FileOperation& operation) {
+  return operation.size == 0 ? 0 : std::max(operation.size, FileWriter::kBufferBytes);
+}
+
 }  // namespace
 
 int OpenWithRetries(const std::filesystem::path& path, int flags) {
@@ -63,6 +67,7 @@ void FileWriter::SubmitOperation(FileOperation operation, bool may_wait) {
   if (has_failed_) return;
   {
     const std::lock_guard lock(mutex_);
+    unwritten_bytes_ += GetBufferBytes(operation);
     operations_.push_back(std::move(operation));
     if (may_wait && operations_.size() < kMinWakeOperationCount) return;
   }
@@ -105,6 +110,9 @@ void FileWriter::RunThread() {
     }
     if (has_failed_) return;
     lock.lock();
+    const bool was_backlogged = IsBacklogged();
+    for (const FileOperation* operation : batch) unwritten_bytes_ -= GetBufferBytes(*operation);
+    if (was_backlogged && !IsBacklogged()) eventfd_write(completion_event_.Get(), 1);
     operations_.erase(operations_.begin(), operations_.begin() + std::ssize(batch));
   }
 }

@@ -44,7 +44,8 @@ class FileWriter {
  public:
   static constexpr std::size_t kBufferBytes = 128 << 10;
 
-  // Signals `completion_event` when its thread has completed a sync or has failed.
+  // Signals `completion_event` when its thread has completed a sync, has ended a backlog or has
+  // failed.
   FileWriter(std::filesystem::path directory, bool fsync, const FileDescriptor& completion_event);
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
@@ -60,6 +61,7 @@ class FileWriter {
   void MarkDirectoryChanged() { has_new_files_ = true; }
   // Throws the error of a failed operation.
   [[nodiscard]] SyncId PollSyncs();
+  [[nodiscard]] bool IsBacklogged() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
   [[nodiscard]] Duration GetBusyTime() const { return busy_time_; }
 
  private:
@@ -89,6 +91,7 @@ class FileWriter {
 
   std::atomic<bool> has_new_files_ = false;
   std::atomic<SyncId> completed_sync_ = 0;
+  std::atomic<std::size_t> unwritten_bytes_ = 0;  // Of `operations_`; changes under the lock.
   std::atomic<Duration> busy_time_{};
   std::atomic<bool> has_failed_ = false;
   std::exception_ptr error_;  // Set before `has_failed_`.

@@ -173,3 +173,14 @@ def test_host_joins_with_the_flag_of_a_configured_value(create_hosts):
     hosts.wait_until_healthy()
     hosts.run("b", "up", "--retain-steps=64")
     assert parse_settings(hosts.run("b", "configure"))["--retain-steps"] == "64"
+
+
+def test_hosts_restart_in_turn_with_the_flag_of_a_configured_value(create_hosts):
+    options = {name: f"z={index} etcd" for index, name in enumerate("abc")}
+    hosts = create_hosts(**options, d="z=3", e="z=4")
+    hosts.start_all()
+    hosts.run("a", "configure", "--retain-steps=64")
+    hosts.stop_all()
+    for name in "abcde":
+        hosts.run(name, "up", "--retain-steps=64", "--no-wait")
+    hosts.wait_until_healthy()

@@ -45,8 +45,10 @@ void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacement
 void PlacementCoordinator::AddConfirmation(const Requester& requester, std::uint64_t request_id,
                                            std::uint64_t unique_id, EntryProposer propose_entries) {
   requests_.push_back({requester, {.request_id = unique_id}, request_id});
-  if (registry_.placements.FindResult(unique_id) == nullptr) {
-    unproposed_confirmations_.emplace(unique_id, std::move(propose_entries));
+  const auto has_id = [&](const auto& entry) { return entry.first == unique_id; };
+  if (registry_.placements.FindResult(unique_id) == nullptr &&
+      std::ranges::none_of(unproposed_confirmations_, has_id)) {
+    unproposed_confirmations_.emplace_back(unique_id, std::move(propose_entries));
   }
 }
 

@@ -96,7 +96,8 @@ class PlacementCoordinator {
   const Registry& registry_;
   std::list<Request> requests_;
   Time lost_host_time_ = kNever;  // Since when FinishPreparation has waited.
-  std::map<std::uint64_t, EntryProposer> unproposed_confirmations_;  // By unique id.
+  // With their unique ids. A later change of the settings must follow an earlier one.
+  std::vector<std::pair<std::uint64_t, EntryProposer>> unproposed_confirmations_;
   std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
 };
 

@@ -66,6 +66,13 @@ TEST_F(SettingsChangeTest, RequestsInOneBatchKeepEachOthersChanges) {
   EXPECT_EQ(machines[3]->state.config.link_bytes_per_second, 0);
 }
 
+TEST_F(SettingsChangeTest, RequestsInOneBatchApplyInTheirOrder) {
+  for (int request_id = 9; request_id > 0; --request_id)
+    SendRequest(request_id, {{"--retain-steps", std::to_string(100 - request_id)}});
+  RunFor(1s);
+  ExpectRetainedStepCount(99);
+}
+
 TEST_F(SettingsChangeTest, OneInvalidValueRefusesAll) {
   SendRequest(1, {{"--retain-steps", "10"}, {"--rebalance-slots", "1"}});
   EXPECT_THAT(WaitForError(), testing::HasSubstr("--rebalance-slots 1 is outside"));
@@ -79,11 +86,24 @@ TEST_F(SettingsChangeTest, LastsThroughSnapshotsUntilTheInitialValueChanges) {
   ASSERT_TRUE(RunUntilSettled());
   RestartMachines();
   ExpectRetainedStepCount(10);
-  for (const std::optional<int> count : {std::optional(5), std::optional<int>()}) {
+  for (const std::optional<int> count : {std::optional(20), std::optional<int>()}) {
     config.retained_step_count = count;
     RestartMachines();
     ExpectRetainedStepCount(count);
   }
+}
+
+TEST_F(SettingsChangeTest, LowerRetentionInTheFileAppliesOnlyIfAFlagHasSetIt) {
+  SendRequest(1, {{"--retain-steps", "10"}});
+  EXPECT_EQ(WaitForError(), "");
+  config.retained_step_count = 5;
+  RestartMachines();
+  ExpectRetainedStepCount(10);
+  for (const auto& machine : machines)
+    machine->state.explicit_setting_keys = {"retained_step_count"};
+  ++due_step_count;
+  ASSERT_TRUE(RunUntilSettled());
+  ExpectRetainedStepCount(5);
 }
 
 }  // namespace

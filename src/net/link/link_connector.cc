@@ -32,6 +32,14 @@ std::uint64_t ComputeConfigDigest(ClusterConfig config) {
   return HashBytes(Encode(ConvertConfigToJson(config).dump()));
 }
 
+// With the addresses in the digest, a replaced host that still runs cannot take the spare's links.
+std::uint64_t AddAddressesToDigest(std::uint64_t config_digest,
+                                   const std::optional<LinkAddresses>& addresses) {
+  const LinkAddresses link = addresses.value_or(LinkAddresses{});
+  const auto [low_ip, high_ip] = std::minmax(link.local.ip, link.remote.ip);
+  return HashBytes(Encode(config_digest, low_ip, high_ip));
+}
+
 // The name is as unique, and as widely reachable, as a loopback address.
 std::string MakeLocalSocketName(const TcpAddress& address) {
   return "hulmesh/" + address.ToString();
@@ -69,6 +77,11 @@ Time LinkConnector::Attempt::GetDeadline() const {
   return start_time + (socket.HasOutput() ? kConnectTimeout : kHandshakeTimeout);
 }
 
+std::uint64_t ComputeLinkDigest(const ClusterConfig& config,
+                                const std::optional<LinkAddresses>& addresses) {
+  return AddAddressesToDigest(ComputeConfigDigest(config), addresses);
+}
+
 LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
                              KeyLoader load_keys, MachineId machine)
     : config_(config),
@@ -83,14 +96,10 @@ LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& depl
   SetAddresses(deployment.GetPortAddresses(config, machine));
 }
 
-// With the addresses in the digest, a replaced host that still runs cannot take the spare's links.
 void LinkConnector::SetAddresses(const PortAddresses& addresses) {
   addresses_ = addresses;
-  for (Port port = 0; port < kPortCount; ++port) {
-    const LinkAddresses link = addresses[port].value_or(LinkAddresses{});
-    const auto [low_ip, high_ip] = std::minmax(link.local.ip, link.remote.ip);
-    link_digests_[port] = HashBytes(Encode(config_digest_, low_ip, high_ip));
-  }
+  for (Port port = 0; port < kPortCount; ++port)
+    link_digests_[port] = AddAddressesToDigest(config_digest_, addresses[port]);
 }
 
 void LinkConnector::AddTo(PollSet& poll_set) const {

@@ -21,6 +21,10 @@ inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 [[nodiscard]] FileDescriptor ConnectToLocalNode(const TcpAddress& address,
                                                 const ClusterConfig& config);
 
+// Returns the ClusterIdentity::link_digests of a port with `addresses`.
+[[nodiscard]] std::uint64_t ComputeLinkDigest(const ClusterConfig& config,
+                                              const std::optional<LinkAddresses>& addresses);
+
 struct AuthenticatedConnection {
   Port port = 0;
   std::uint32_t session = 0;

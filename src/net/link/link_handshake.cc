@@ -116,7 +116,7 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
     SendGreeting();
   }
   Require<Error>(greeting.link != kProbeLink,
-                 "the peer only checks whether its predecessor runs at this address");
+                 "the peer only checks which node runs at this address");
   Require<Error>(greeting.protocol_version == identity_->protocol_version,
                  "the peer has protocol version {}, and this node has version {}",
                  greeting.protocol_version, identity_->protocol_version);
@@ -166,5 +166,7 @@ bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys) {
            return greeting.cluster_id == LinkHandshake::ComputeClusterId(key);
          });
 }
+
+std::uint64_t ParseGreetingDigest(ByteView reply) { return Decode<Greeting>(reply).link_digest; }
 
 }  // namespace hulmesh

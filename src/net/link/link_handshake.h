@@ -87,6 +87,8 @@ class LinkHandshake {
 [[nodiscard]] Bytes MakeProbeGreeting(const LinkKey& key);
 // Returns whether `reply`, which has the size of the probe, is from a node with one of `keys`.
 [[nodiscard]] bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys);
+// Returns the node's ClusterIdentity::link_digests of port 0, from such a reply.
+[[nodiscard]] std::uint64_t ParseGreetingDigest(ByteView reply);
 
 // Of the two ends of a link, exactly one dials.
 [[nodiscard]] inline bool IsDialedLink(const Topology& topology, LinkId link) {

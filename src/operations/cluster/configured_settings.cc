@@ -7,6 +7,7 @@
 #include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/etcd_gateway.h"
 #include "operations/etcd/port_probe.h"
+#include "operations/etcd/predecessor_probe.h"
 
 namespace hulmesh {
 namespace {
@@ -21,7 +22,13 @@ SettingOverrides ReadOverrides(const StateDirectory& state_directory, const Clus
   try {
     BlockingEtcdClient etcd(deployment, state_directory, kReadTimeout);
     const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
-    return reader.GetReplica().GetRegistry().setting_overrides;
+    const Registry& registry = reader.GetReplica().GetRegistry();
+    // If all hosts restart with the flag, the first ones found no quorum and changed their files.
+    const bool is_file_in_use =
+        !registry.setting_overrides.empty() &&
+        IsNodeRunningWithConfig(config, deployment, state_directory.GetCredentialsDirectory(),
+                                registry.epochs.GetLatestRecord().root);
+    return is_file_in_use ? registry.setting_overrides : SettingOverrides();
   } catch (const Error&) {
     return {};  // The start reports an etcd that does not serve.
   }

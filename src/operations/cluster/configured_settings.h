@@ -7,7 +7,8 @@ namespace hulmesh {
 
 // Returns `requested` with the value of the existing cluster.json for each setting that `hulmesh
 // configure` has already set to the requested value. Links compare that file, so a change would
-// only keep this host out. Returns `requested` if etcd does not answer.
+// only keep this host out. Returns `requested` unless etcd answers, and the root runs with that
+// file.
 [[nodiscard]] ClusterConfig RevertConfiguredSettings(const StateDirectory& state_directory,
                                                      ClusterConfig requested);
 

@@ -4,7 +4,7 @@
 
 #include "io/poll_set.h"
 #include "io/retry.h"
-#include "net/link/link_handshake.h"
+#include "net/link/link_connector.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/tls_stream.h"
 
@@ -82,6 +82,16 @@ bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
                ? IsUnrelatedEtcdPort(address, credentials_directory)
                : IsUnrelatedNodePort(address, keys, !deployment.link_ips.empty());
   });
+}
+
+bool IsNodeRunningWithConfig(const ClusterConfig& config, Deployment deployment,
+                             const std::filesystem::path& credentials_directory,
+                             MachineId machine) {
+  deployment.local_host_index = GetHostIndex(config, machine);
+  const std::optional<Bytes> reply = RequestGreeting(deployment.GetNodeAddress(config, machine),
+                                                     LoadLinkKey(credentials_directory));
+  return reply && ParseGreetingDigest(*reply) ==
+                      ComputeLinkDigest(config, deployment.GetPortAddresses(config, machine)[0]);
 }
 
 }  // namespace hulmesh

@@ -14,4 +14,10 @@ namespace hulmesh {
                                         const std::filesystem::path& credentials_directory,
                                         const std::string& ip);
 
+// Returns whether the node of `machine` answers, and was started with `config`. The process must
+// ignore SIGPIPE.
+[[nodiscard]] bool IsNodeRunningWithConfig(const ClusterConfig& config, Deployment deployment,
+                                           const std::filesystem::path& credentials_directory,
+                                           MachineId machine);
+
 }  // namespace hulmesh

@@ -10,6 +10,8 @@ namespace {
 
 // A rank that is later than this must not make the others look late.
 constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
+constexpr std::uint64_t kMinCreditBytes = kBackupWindowBytes / 8;
+constexpr Duration kBacklogReportInterval = kSlowSyncTime / 4;
 
 std::uint32_t CountMilliseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
@@ -39,6 +41,7 @@ void BackupHolder::EndEpoch() {
   confirmations_.clear();
   new_probes_.clear();
   probes_.clear();
+  credits_.clear();
   for (auto& [call, copies] : copies_) {
     std::erase_if(copies, [](const PendingCopy& copy) { return !copy.number; });
     for (PendingCopy& copy : copies) {
@@ -90,6 +93,11 @@ void BackupHolder::HandleReservation(MachineId rank, const BackupReservation& me
 }
 
 void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
+  StoreRow(rank, message);
+  AddCredit(rank, kRowRecordHeadBytes + message.row.bytes.size());
+}
+
+void BackupHolder::StoreRow(MachineId rank, const BackupRow& message) {
   PendingCopy* copy = OpenCopy(rank, message.id, message.row_count);
   if (copy == nullptr || copy->HasToken(message.row.token_index)) return;
   Require<CorruptData>(copy->stored_row_count < copy->row_count,
@@ -101,13 +109,14 @@ void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
 }
 
 void BackupHolder::HandleBlock(MachineId rank, const BackupBlock& message) {
+  AddCredit(rank, message.rows->GetRecords().size());
   PendingCopy* copy = OpenCopy(rank, message.id, message.row_count);
   if (copy == nullptr) return;
   const std::span<const StoredRow> rows = message.rows->GetRows();
   const auto is_stored = [&](const StoredRow& row) { return copy->HasToken(row.token_index); };
   if (copy->stored_row_count + rows.size() > copy->row_count ||
       std::ranges::any_of(rows, is_stored)) {
-    for (const StoredRow& row : rows) HandleRow(rank, {message.id, message.row_count, row});
+    for (const StoredRow& row : rows) StoreRow(rank, {message.id, message.row_count, row});
     return;
   }
   if (!store_.AppendBlock(copy->number.value(), *message.rows))
@@ -124,6 +133,8 @@ void BackupHolder::HandleSeal(MachineId rank, const BackupSeal& message) {
   // A seal from before a refusal can arrive beside its repetition, whose write could drop the copy.
   if (PendingCopy* copy = OpenCopy(rank, id, seal.row_count); copy != nullptr && !copy->is_sealed) {
     copy->awaited_seal = seal;
+    copy->seal_backlog_time = store_.GetBacklogTime();
+    copy->report_wait = kSlowSyncTime;
     SealIfComplete(*copy, id);
   }
 }
@@ -158,16 +169,13 @@ void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& 
 }
 
 void BackupHolder::Poll(Time now) {
+  ContinueAwaitingCopies(now);
+  SendDueCredits();
+  ReportBacklog(now);
   RequestDueSync(now);
   if (now >= probe_write_time_) WriteNewProbes(now);
   const auto send_status = [&](const Confirmation& confirmation, BackupStatus status) {
-    const Duration busy_time = store_.GetLog().GetDiskBusyTime() - confirmation.initial_busy_time;
-    peers_.SendBackupMessage(
-        confirmation.rank,
-        BackupReply{.id = confirmation.id,
-                    .status = status,
-                    .sync_milliseconds = CountMilliseconds(now - confirmation.request_time),
-                    .disk_milliseconds = CountMilliseconds(busy_time)});
+    SendProgress(confirmation, status, now - confirmation.request_time);
   };
   for (; !confirmations_.empty() && store_.GetLog().IsSynced(confirmations_.front().ticket);
        confirmations_.pop_front()) {
@@ -192,7 +200,82 @@ void BackupHolder::Poll(Time now) {
 
 Time BackupHolder::GetNextDeadline() const {
   if (has_deferral_changed_ && !deferred_confirmations_.empty()) return {};
-  return std::min({deferral_end_time_, probe_write_time_, report_time_});
+  if (store_.IsBacklogged() ? backlog_report_time_ == kNever && !copies_.empty() : has_due_credit_)
+    return {};
+  return std::min({deferral_end_time_, probe_write_time_, report_time_, backlog_report_time_});
+}
+
+void BackupHolder::SendProgress(const Confirmation& confirmation, BackupStatus status,
+                                Duration wait) {
+  const Duration busy_time = store_.GetLog().GetDiskBusyTime() - confirmation.initial_busy_time;
+  peers_.SendBackupMessage(confirmation.rank,
+                           BackupReply{.id = confirmation.id,
+                                       .status = status,
+                                       .sync_milliseconds = CountMilliseconds(wait),
+                                       .disk_milliseconds = CountMilliseconds(busy_time)});
+}
+
+// This machine's own source sees the backlog itself.
+void BackupHolder::AddCredit(MachineId rank, std::uint64_t byte_count) {
+  if (rank == peers_.GetMachine()) return;
+  has_due_credit_ |= (credits_[rank] += byte_count) >= kMinCreditBytes;
+  SendDueCredits();
+}
+
+void BackupHolder::SendDueCredits() {
+  if (!has_due_credit_ || store_.IsBacklogged()) return;
+  has_due_credit_ = false;
+  for (auto& [rank, byte_count] : credits_) {
+    if (byte_count >= kMinCreditBytes)
+      peers_.SendBackupMessage(rank, BackupCredit{std::exchange(byte_count, 0)});
+  }
+}
+
+void BackupHolder::ContinueAwaitingCopies(Time now) {
+  const bool is_overdue = now >= store_.GetLog().GetAllocationDeadline(kDiskTimeout);
+  for (const CallId& call : std::exchange(awaiting_calls_, {})) {
+    const auto found = copies_.find(call);
+    if (found == copies_.end()) continue;
+    for (PendingCopy& copy : found->second) {
+      if (!copy.number || !copy.attempt) continue;
+      const SpaceState state = store_.GetSpaceState(*copy.number);
+      if (state == SpaceState::kLacking ||
+          (state == SpaceState::kAwaited && is_overdue && !copy.accepts_slow_disk)) {
+        RefuseCopy(copy, {call, *copy.attempt});
+        continue;
+      }
+      try {
+        SealIfComplete(copy, {call, *copy.attempt});
+      } catch (const CorruptData&) {
+        // No link is left to blame, so the source starts over.
+        DropRows(copy);
+        copy.is_refused = true;
+        peers_.SendBackupMessage(copy.rank,
+                                 BackupReply{{call, *copy.attempt}, BackupStatus::kDiskSlow});
+      }
+    }
+  }
+}
+
+// Only the time with a backlog counts, since the rows may otherwise wait for a slow link.
+void BackupHolder::ReportBacklog(Time now) {
+  if (!store_.IsBacklogged() || copies_.empty()) {
+    backlog_report_time_ = kNever;
+    return;
+  }
+  if (backlog_report_time_ != kNever && now < backlog_report_time_) return;
+  backlog_report_time_ = now + kBacklogReportInterval;
+  for (auto& [call, copies] : copies_) {
+    for (PendingCopy& copy : copies) {
+      const Duration wait = store_.GetBacklogTime() - copy.seal_backlog_time;
+      if (!copy.number || !copy.awaited_seal || wait < copy.report_wait) continue;
+      copy.report_wait = wait + wait / 4;
+      SendProgress({.rank = copy.rank,
+                    .id = {call, copy.attempt.value()},
+                    .initial_busy_time = copy.initial_busy_time},
+                   BackupStatus::kSyncing, wait);
+    }
+  }
 }
 
 BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const BackupId& id,
@@ -220,40 +303,56 @@ BackupHolder::PendingCopy* BackupHolder::OpenCopy(MachineId rank, const BackupId
   if (copy == nullptr) return nullptr;
   if (is_new || (inquiry != nullptr && copy->is_refused)) {
     *copy = {.rank = rank, .attempt = id.attempt, .row_count = row_count};
-    BeginCopy(*copy, id, inquiry != nullptr && inquiry->accepts_slow_disk);
+    BeginCopy(*copy, id, inquiry);
   }
   if (!copy->number) return nullptr;
   copy->is_in_epoch = true;
   return copy;
 }
 
-void BackupHolder::BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk) {
-  copy.is_refused = health_.IsSlow() && !accepts_slow_disk;
+void BackupHolder::BeginCopy(PendingCopy& copy, const BackupId& id, const BackupInquiry* inquiry) {
+  copy.accepts_slow_disk = inquiry != nullptr && inquiry->accepts_slow_disk;
+  const bool is_stalled = health_.IsStalled();
+  const bool is_accepted =
+      is_stalled ? inquiry != nullptr && inquiry->accepts_stalled_disk : copy.accepts_slow_disk;
+  copy.is_refused = health_.IsSlow() && !is_accepted;
   if (copy.is_refused) {
-    return peers_.SendBackupMessage(copy.rank, BackupReply{id, BackupStatus::kDiskSlow});
+    return peers_.SendBackupMessage(
+        copy.rank,
+        BackupReply{id, is_stalled ? BackupStatus::kDiskStalled : BackupStatus::kDiskSlow});
   }
   copy.initial_busy_time = store_.GetLog().GetDiskBusyTime();
-  copy.number = store_.BeginCopy(copy.row_count, accepts_slow_disk ? AllocationWait::kUnlimited
-                                                                   : AllocationWait::kUntilTimeout);
-  if (!copy.number) RefuseCopy(copy, id);
+  copy.number = store_.BeginCopy(copy.row_count);
+  if (!copy.number) return RefuseCopy(copy, id);
+  SealIfComplete(copy, id);
 }
 
 // Only a sync that starts after the seal is written can confirm it.
 void BackupHolder::SealIfComplete(PendingCopy& copy, const BackupId& id) {
   const CopyNumber number = copy.number.value();
-  if (!copy.awaited_seal || copy.stored_row_count < copy.row_count) return;
+  const auto awaits_space = [&] {
+    if (store_.GetSpaceState(number) == SpaceState::kAvailable) return false;
+    has_deferral_changed_ |= awaiting_calls_.insert(id.call).second;
+    return true;
+  };
+  if (awaits_space() || !copy.awaited_seal || copy.stored_row_count < copy.row_count) return;
   const Seal seal = *copy.awaited_seal;
   copy.awaited_seal.reset();
   Require<CorruptData>(store_.HasRowsOf(number, seal),
                        "the rows of rank={} do not match their seal", copy.rank);
-  if (!store_.SealCopy(number, seal, std::nullopt)) return RefuseCopy(copy, id);
+  if (!store_.SealCopy(number, seal, std::nullopt)) {
+    if (!awaits_space()) return RefuseCopy(copy, id);
+    copy.awaited_seal = seal;
+    return;
+  }
   copy.is_sealed = true;
   deferred_confirmations_.push_back(
       {.rank = copy.rank, .id = id, .initial_busy_time = copy.initial_busy_time});
   has_deferral_changed_ = true;
 }
 
-bool BackupHolder::HasUnsealedCopy(const CallId& call) const {
+bool BackupHolder::ExpectsFurtherSeal(const CallId& call) const {
+  if (awaiting_calls_.contains(call)) return false;  // The file may take much longer than a sync.
   const auto found = copies_.find(call);
   return found != copies_.end() && std::ranges::any_of(found->second, [](const PendingCopy& copy) {
            return copy.number && copy.is_in_epoch && !copy.is_sealed;
@@ -275,7 +374,7 @@ void BackupHolder::RequestDueSync(Time now) {
       continue;
     }
     has_next_call = true;
-    is_due |= now >= deferral_end_time_ || !HasUnsealedCopy(confirmation.id.call);
+    is_due |= now >= deferral_end_time_ || !ExpectsFurtherSeal(confirmation.id.call);
   }
   deferral_end_time_ =
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
@@ -311,14 +410,14 @@ void BackupHolder::WriteNewProbes(Time now) {
 }
 
 void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {
+  const bool is_slow = copy.number && store_.GetSpaceState(*copy.number) == SpaceState::kAwaited;
   DropRows(copy);
   copy.is_refused = true;
-  ResultLog& log = store_.GetLog();
-  if (!log.IsAllocating()) health_.MarkFull(copy.row_count);
+  if (!is_slow) health_.MarkFull(copy.row_count);
   peers_.SendBackupMessage(
-      copy.rank, log.IsAllocating()
-                     ? BackupReply{id, BackupStatus::kDiskSlow}
-                     : BackupReply{id, BackupStatus::kDiskFull, {}, log.GetAvailableBytes()});
+      copy.rank,
+      is_slow ? BackupReply{id, BackupStatus::kDiskStalled}
+              : BackupReply{id, BackupStatus::kDiskFull, {}, store_.GetLog().GetAvailableBytes()});
 }
 
 void BackupHolder::DropRows(PendingCopy& copy) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "storage/replication/copy_catalog.h"
@@ -11,6 +12,7 @@
 namespace hulmesh {
 
 // Writes the copies of undecided calls, this machine's own included, and confirms their seals.
+// While its disk has a backlog, it withholds the credit that sources need for further rows.
 class BackupHolder {
  public:
   BackupHolder(const Registry& registry, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
@@ -51,9 +53,12 @@ class BackupHolder {
     Bytes token_bitmap;
     Duration initial_busy_time{};  // Of the disk.
     bool is_refused = false;
-    bool is_sealed = false;            // In this epoch.
-    bool is_in_epoch = false;          // Its source has used it in this epoch.
+    bool is_sealed = false;    // In this epoch.
+    bool is_in_epoch = false;  // Its source has used it in this epoch.
+    bool accepts_slow_disk = false;
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
+    Duration seal_backlog_time{};      // CopyStore::GetBacklogTime when that seal arrived.
+    Duration report_wait{};            // The part of the backlog since then for the next kSyncing.
 
     // Throws CorruptData if the index is out of range.
     [[nodiscard]] bool HasToken(std::uint32_t token_index) const;
@@ -73,9 +78,17 @@ class BackupHolder {
   // Returns nullptr if the copy takes no rows.
   [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count,
                                       const BackupInquiry* inquiry = nullptr);
-  void BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk);
+  void BeginCopy(PendingCopy& copy, const BackupId& id, const BackupInquiry* inquiry);
+  void StoreRow(MachineId rank, const BackupRow& message);
+  void AddCredit(MachineId rank, std::uint64_t byte_count);
+  void SendDueCredits();
+  // Seals or refuses the copies that have awaited space.
+  void ContinueAwaitingCopies(Time now);
+  // Reports the seals that wait long for their rows because of the disk.
+  void ReportBacklog(Time now);
+  void SendProgress(const Confirmation& confirmation, BackupStatus status, Duration wait);
   void SealIfComplete(PendingCopy& copy, const BackupId& id);
-  [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
+  [[nodiscard]] bool ExpectsFurtherSeal(const CallId& call) const;
   void RequestDueSync(Time now);
   void WriteNewProbes(Time now);
   // For a copy that has not got its space.
@@ -90,6 +103,10 @@ class BackupHolder {
   CopyCatalog& catalog_;
   DiskHealth& health_;
   std::map<CallId, std::vector<PendingCopy>> copies_;
+  std::set<CallId> awaiting_calls_;             // Those with a copy that has awaited space.
+  std::map<MachineId, std::uint64_t> credits_;  // That are not sent yet.
+  bool has_due_credit_ = false;
+  Time backlog_report_time_ = kNever;
   // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
   // and one commit cover several calls of a pipelined job. Measurements:
   // journal/pipelined-layers.md.

@@ -11,9 +11,6 @@
 namespace hulmesh {
 namespace {
 
-// Below the size at which malloc maps new pages for each block.
-constexpr std::size_t kMessageBlockBytes = 96 << 10;
-constexpr std::size_t kRowMessageHeadBytes = 46;
 // The first reclamation can coincide with the other ranks' attempts, and busy jobs can give each
 // one something to free.
 constexpr int kMinReclamationCount = 2;
@@ -40,11 +37,6 @@ void BackupSource::Backup::CountRow(const StoredRow& row) {
   ++row_count;
   summary.refused_count += row.refused_slots == 0 ? 0 : 1;
   summary.digest += row.hash;
-}
-
-void BackupSource::Backup::FreeRows() {
-  messages.clear();
-  blocks.clear();
 }
 
 bool BackupSource::Backup::IsConfirmed() const {
@@ -95,13 +87,15 @@ BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incar
       nearby_holders_(ListNearbyHolders(config_, peers_.GetMachine())),
       small_copy_holders_(ListSmallCopyHolders(config_, peers_.GetMachine())),
       all_candidates_(ListHolderCandidates(config_, peers_.GetMachine())),
-      next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))) {}
+      next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))),
+      windows_(config_.GetMachineCount()) {}
 
 void BackupSource::EndEpoch() {
   is_active_ = false;
+  std::ranges::fill(windows_, Window());
   std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
   for (auto& [call, backup] : backups_) {
-    backup.full_disks = {};
+    backup.full_disks = backup.stalled_disks = {};
     backup.probed_machines = {};
     backup.probe_results.clear();
     backup.is_awaiting_space = false;
@@ -117,8 +111,8 @@ void BackupSource::BeginEpoch() {
     std::ranges::stable_sort(backup.holders, {}, &Holder::is_overdue);
     const std::vector<MachineId> previous_holders = backup.ListHolders();
     backup.holders.clear();
-    const bool has_holders = AddHolders(backup, HolderState::kAwaitingInventory, previous_holders);
-    HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
+    if (!AddHolders(backup, HolderState::kAwaitingInventory, previous_holders))
+      FailWithoutHolders(backup);
   }
 }
 
@@ -169,14 +163,20 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
   const auto holder = std::ranges::find(backup.holders, sender, &Holder::machine);
   if (holder == backup.holders.end() || holder->state == HolderState::kConfirmed) return;
 
-  if (reply.status == BackupStatus::kDiskFull || reply.status == BackupStatus::kDiskSlow) {
+  if (reply.status == BackupStatus::kDiskFull || reply.status == BackupStatus::kDiskSlow ||
+      reply.status == BackupStatus::kDiskStalled) {
     backup.holders.erase(holder);
     ReplaceRefusingHolder(backup, sender, reply);
   } else if (reply.status == BackupStatus::kAccepted &&
              holder->state == HolderState::kAwaitingInventory) {
     holder->state = HolderState::kStreaming;
     AnnounceBackup(backup, sender);
-    SendMissingRows(backup, sender, reply.token_bitmap);
+    holder->token_bitmap.assign(reply.token_bitmap.begin(), reply.token_bitmap.end());
+    if (!DeferRows(*holder, {})) {
+      holder->unsent_rows.emplace();
+      SendUnsentRows(backup, *holder);
+    }
+    if (backup.HasAllRows()) SendToHolder(backup, sender, {}, true);
   } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
     if (std::exchange(holder->disk_milliseconds, reply.disk_milliseconds) !=
         reply.disk_milliseconds)
@@ -195,6 +195,20 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
       ReplaceOverdueHolders(backup);
     }
   }
+}
+
+void BackupSource::HandleCredit(MachineId sender, const BackupCredit& credit) {
+  Window& window = windows_.at(sender);
+  window.used_bytes -= std::min(window.used_bytes, credit.byte_count);
+  if (window.has_unsent_rows) SendUnsentRows(sender);
+}
+
+void BackupSource::Poll() {
+  if (CanResumeLocalCopies()) SendUnsentRows(peers_.GetMachine());
+}
+
+bool BackupSource::CanResumeLocalCopies() const {
+  return windows_[peers_.GetMachine()].has_unsent_rows && !IsWindowFull(peers_.GetMachine());
 }
 
 void BackupSource::BeginResults(const ResultDescription& description) {
@@ -216,8 +230,8 @@ void BackupSource::BeginResults(const ResultDescription& description) {
   if (peers_.GetEpoch() == 0) return;
   const bool has_holders =
       AddHolders(backup, is_active_ ? HolderState::kStreaming : HolderState::kAwaitingInventory);
-  HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
-  if (!is_active_) return;
+  if (!is_active_) return;  // BeginEpoch selects them again.
+  if (!has_holders) return FailWithoutHolders(backup);
   for (const Holder& holder : backup.holders) {
     AnnounceBackup(backup, holder.machine);
     if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
@@ -248,20 +262,19 @@ void BackupSource::AppendBlock(const CallId& call, ResultBlock block) {
   // A path of an earlier epoch may have a link that is down, which would lose the rows.
   if (block.epoch != peers_.GetEpoch()) block.paths = {};
   for (const StoredRow& row : block.rows->GetRows()) backup->CountRow(row);
-  backup->blocks.push_back(block.rows);
-  const BackupBlock message{backup->id, backup->description.row_count, std::move(block.rows)};
-  const MachineId machine = peers_.GetMachine();
-  // The local log changes the block, and so precedes the plane that reads it.
-  const auto local = std::ranges::find(backup->holders, machine, &Holder::machine);
-  if (local != backup->holders.end() && local->state == HolderState::kStreaming)
-    local_holder_.HandleBlock(machine, message);
-  for (const Holder& holder : backup->holders) {
-    if (holder.state != HolderState::kStreaming) continue;
-    if (holder.machine != machine) {
-      environment_.SendBackupBlock(block.shard_index, holder.machine,
-                                   FindPath(block.paths, holder.machine), message);
+  const BackupRows::Cursor cursor = backup->rows.GetEnd();
+  block.epoch = peers_.GetEpoch();
+  BackupRows::Block& stored_block = backup->rows.AppendBlock(std::move(block));
+  // The local log can take the block without a copy only before a plane reads it.
+  for (const bool is_local : {true, false}) {
+    for (Holder& holder : backup->holders) {
+      if (holder.state != HolderState::kStreaming ||
+          (holder.machine == peers_.GetMachine()) != is_local) {
+        continue;
+      }
+      if (!DeferRows(holder, cursor)) SendBlock(*backup, holder, stored_block);
+      if (backup->HasAllRows()) SendToHolder(*backup, holder.machine, {}, true);
     }
-    if (backup->HasAllRows()) SendToHolder(*backup, holder.machine, {}, true);
   }
 }
 
@@ -271,13 +284,17 @@ void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const Bac
   Backup& backup = *found;
   backup.CountRow(row);
   const BackupRow row_message{backup.id, backup.description.row_count, row};
-  const ByteView message = StoreMessage(backup, row_message);
-  for (const Holder& holder : backup.holders) {
+  const BackupRows::Cursor cursor = backup.rows.GetEnd();
+  const ByteView message = backup.rows.AppendRow(
+      row_message, backup.description.row_count - backup.row_count, config_.GetResultRowBytes());
+  for (Holder& holder : backup.holders) {
     if (holder.state != HolderState::kStreaming) continue;
-    if (holder.machine == peers_.GetMachine()) {
-      local_holder_.HandleRow(holder.machine, row_message);
+    const bool is_deferred = DeferRows(holder, cursor);
+    if (is_deferred || holder.machine == peers_.GetMachine()) {
+      if (!is_deferred) local_holder_.HandleRow(holder.machine, row_message);
       if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
     } else {
+      UseWindow(holder.machine, kRowRecordHeadBytes + row.bytes.size());
       SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
                    FindPath(paths, holder.machine));
     }
@@ -308,7 +325,7 @@ void BackupSource::AbandonResults(const CallId& call) {
   if (is_active_ && !backup.IsConfirmed()) CancelHolders(backup);
   if (is_active_ && backup.seal_epoch == peers_.GetEpoch()) {
     backup.is_abandoned = true;
-    backup.FreeRows();
+    backup.rows = {};
   } else {
     backups_.erase(found);
   }
@@ -322,9 +339,13 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
     std::optional<MachineId> holder;
     if (!avoided_holders_.IsEmpty())
       holder = SelectResponsiveHolder(backup, backup.ListHolders(), candidates);
-    if (!holder) {
-      holder = policy_.SelectHolder(backup.ListHolders(), candidates, all_candidates_,
-                                    {backup.full_disks, slow_disks_.GetAvoidedDisks()});
+    for (const bool accepts_stalled_disk : {false, true}) {
+      if (holder) break;
+      holder = policy_.SelectHolder(
+          backup.ListHolders(), candidates, all_candidates_,
+          {backup.full_disks, slow_disks_.GetAvoidedDisks()}, [&](MachineId machine) {
+            return accepts_stalled_disk || !backup.stalled_disks.Contains(machine);
+          });
     }
     if (!holder) return false;
     AddHolder(backup, {*holder, state});
@@ -357,8 +378,10 @@ std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) 
 void BackupSource::AddHolder(Backup& backup, const Holder& holder) {
   backup.holders.push_back(holder);
   if (is_active_ && holder.state == HolderState::kAwaitingInventory) {
-    peers_.SendBackupMessage(holder.machine, BackupInquiry{backup.id, backup.description.row_count,
-                                                           slow_disks_.IsAvoided(holder.machine)});
+    peers_.SendBackupMessage(holder.machine,
+                             BackupInquiry{backup.id, backup.description.row_count,
+                                           slow_disks_.IsAvoided(holder.machine),
+                                           backup.stalled_disks.Contains(holder.machine)});
   }
 }
 
@@ -421,7 +444,8 @@ void BackupSource::ConfirmIfComplete(Backup& backup) {
 
 void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
                                          const BackupReply& reply) {
-  if (reply.status == BackupStatus::kDiskSlow) {
+  if (reply.status != BackupStatus::kDiskFull) {
+    if (reply.status == BackupStatus::kDiskStalled) backup.stalled_disks.Insert(machine);
     slow_disks_.AvoidDisk(machine);
     // A probe is too small to show a capped bandwidth, so the refusal outweighs it.
     backup.probe_results[machine].disk_time = kDiskTimeout;
@@ -455,16 +479,29 @@ void BackupSource::RequestSpace(Backup& backup) {
 void BackupSource::RestoreHolders(Backup& backup) {
   if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
   if (backup.may_get_space) return RequestSpace(backup);
+  FailBackup(
+      backup,
+      {FailureCode::kNoCapacity,
+       fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
+                   "only {} bytes free beyond the reserve for etcd and logs, and machines {} all "
+                   "lack the space; free some with "
+                   "`hulmesh results release`, or submit fewer tokens",
+                   peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
+                   backup.last_full_disk, backup.free_bytes, backup.full_disks.ToString())});
+}
+
+void BackupSource::FailWithoutHolders(Backup& backup) {
+  FailBackup(
+      backup,
+      {FailureCode::kTooFewMachines,
+       fmt::format("the members {} cannot store --copies={} of the results of rank {}",
+                   peers_.GetMemberSet().ToString(), config_.copy_count, peers_.GetMachine())});
+}
+
+void BackupSource::FailBackup(Backup& backup, Failure failure) {
   CancelHolders(backup);
-  backup.FreeRows();
-  backup.failure = {
-      FailureCode::kNoCapacity,
-      fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
-                  "only {} bytes free beyond the reserve for etcd and logs, and machines {} all "
-                  "lack the space; free some with "
-                  "`hulmesh results release`, or submit fewer tokens",
-                  peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
-                  backup.last_full_disk, backup.free_bytes, backup.full_disks.ToString())};
+  backup.rows = {};
+  backup.failure = std::move(failure);
   changed_calls_.push_back(backup.id.call);
 }
 
@@ -473,22 +510,6 @@ void BackupSource::CancelHolders(Backup& backup) {
   for (const Holder& holder : std::exchange(backup.holders, {})) {
     peers_.SendBackupMessage(holder.machine, BackupCancellation{backup.id});
   }
-}
-
-ByteView BackupSource::StoreMessage(Backup& backup, const BackupRow& message) {
-  const std::size_t size = kRowMessageHeadBytes + message.row.bytes.size();
-  if (backup.messages.empty() ||
-      backup.messages.back().size() + size > backup.messages.back().capacity()) {
-    const std::size_t later_bytes = (backup.description.row_count - backup.row_count) *
-                                    (kRowMessageHeadBytes + config_.GetResultRowBytes());
-    backup.messages.emplace_back().reserve(std::min(size + later_bytes, kMessageBlockBytes));
-  }
-  Bytes& block = backup.messages.back();
-  const std::size_t offset = block.size();
-  Writer writer(block);
-  writer.Write(BackupRow::kType);
-  writer.Write(message);
-  return ByteView(block).subspan(offset);
 }
 
 std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId holder) const {
@@ -539,24 +560,80 @@ void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_m
   peers_.SendBackupBytes(backup.id.call.job, holder, path, message_buffer_);
 }
 
-void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap) {
-  for (const Bytes& block : backup.messages) {
-    for (Reader reader(block); !reader.GetRemainingBytes().empty();) {
-      const ByteView rest = reader.GetRemainingBytes();
-      reader.Take<StorageMessageType>();
-      if (ContainsToken(token_bitmap, reader.Take<BackupRow>().row.token_index)) continue;
-      SendToHolder(backup, holder, rest.first(rest.size() - reader.GetRemainingBytes().size()),
-                   false);
-    }
-  }
-  for (const std::shared_ptr<const RowBlock>& block : backup.blocks) {
-    for (const StoredRow& row : block->GetRows()) {
-      if (ContainsToken(token_bitmap, row.token_index)) continue;
+bool BackupSource::IsWindowFull(MachineId holder) const {
+  return holder == peers_.GetMachine() ? store_.IsBacklogged()
+                                       : windows_[holder].used_bytes >= kBackupWindowBytes;
+}
+
+bool BackupSource::DeferRows(Holder& holder, const BackupRows::Cursor& cursor) {
+  Window& window = windows_[holder.machine];
+  if (!window.has_unsent_rows && !IsWindowFull(holder.machine)) return false;
+  window.has_unsent_rows = true;
+  if (!holder.unsent_rows) holder.unsent_rows = cursor;
+  return true;
+}
+
+void BackupSource::UseWindow(MachineId holder, std::uint64_t byte_count) {
+  if (holder != peers_.GetMachine()) windows_[holder].used_bytes += byte_count;
+}
+
+void BackupSource::SendBlock(Backup& backup, const Holder& holder, BackupRows::Block& block) {
+  const MachineId machine = holder.machine;
+  const bool is_local = machine == peers_.GetMachine();
+  const auto is_stored = [&](const StoredRow& row) {
+    return ContainsToken(holder.token_bitmap, row.token_index);
+  };
+  if ((is_local && block.is_shared) || block.epoch != peers_.GetEpoch() ||
+      (!holder.token_bitmap.empty() && std::ranges::any_of(block.rows->GetRows(), is_stored))) {
+    for (const StoredRow& row : block.rows->GetRows()) {
+      if (is_stored(row)) continue;
       const BackupRow message{backup.id, backup.description.row_count, row};
-      SendToHolder(backup, holder, Encode(BackupRow::kType, message), false);
+      UseWindow(machine, kRowRecordHeadBytes + row.bytes.size());
+      if (is_local) {
+        local_holder_.HandleRow(machine, message);
+      } else {
+        SendToHolder(backup, machine, Encode(BackupRow::kType, message), false);
+      }
+    }
+    return;
+  }
+  block.is_shared = true;
+  const BackupBlock message{backup.id, backup.description.row_count, block.rows};
+  if (is_local) return local_holder_.HandleBlock(machine, message);
+  UseWindow(machine, block.rows->GetRecords().size());
+  environment_.SendBackupBlock(block.shard_index, machine, FindPath(block.paths, machine), message);
+}
+
+void BackupSource::SendUnsentRows(MachineId machine) {
+  std::vector<std::pair<Backup*, Holder*>> waiting_holders;
+  for (auto& [call, backup] : backups_) {
+    const auto holder = std::ranges::find(backup.holders, machine, &Holder::machine);
+    if (holder != backup.holders.end() && holder->unsent_rows)
+      waiting_holders.emplace_back(&backup, &*holder);
+  }
+  // The difference is right also after the attempts have wrapped around.
+  std::ranges::sort(waiting_holders, std::greater(),
+                    [&](const auto& entry) { return next_attempt_ - entry.first->id.attempt; });
+  windows_[machine].has_unsent_rows = false;
+  for (const auto& [backup, holder] : waiting_holders) SendUnsentRows(*backup, *holder);
+}
+
+void BackupSource::SendUnsentRows(Backup& backup, Holder& holder) {
+  BackupRows::Cursor& cursor = holder.unsent_rows.value();
+  while (!IsWindowFull(holder.machine)) {
+    if (const ByteView message = backup.rows.TakeMessage(cursor); !message.empty()) {
+      const StoredRow row = Decode<BackupRow>(message.subspan(1)).row;
+      if (ContainsToken(holder.token_bitmap, row.token_index)) continue;
+      UseWindow(holder.machine, kRowRecordHeadBytes + row.bytes.size());
+      SendToHolder(backup, holder.machine, message, false);
+    } else if (BackupRows::Block* block = backup.rows.TakeBlock(cursor)) {
+      SendBlock(backup, holder, *block);
+    } else {
+      holder.unsent_rows.reset();
+      return;
     }
   }
-  if (backup.HasAllRows()) SendToHolder(backup, holder, {}, true);
+  windows_[holder.machine].has_unsent_rows = true;
 }
 
 // The copies of an earlier epoch reach the tracker with their holders' inventories.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage/replication/backup_holder.h"
+#include "storage/replication/backup_rows.h"
 #include "storage/replication/holder_policy.h"
 #include "storage/replication/result_tracker.h"
 #include "storage/replication/result_writer.h"
@@ -13,8 +14,9 @@ namespace hulmesh {
 
 // Selects the holders of this rank's results, streams the rows to them and collects their
 // confirmations. An overdue holder gets a replacement whose disk has answered a probe, and the
-// first `copy_count` confirmations in distinct failure domains win; see journal/slow-disks.md. The
-// methods that ResultWriter also has have its contracts.
+// first `copy_count` confirmations in distinct failure domains win; see journal/slow-disks.md. Rows
+// beyond a holder's window wait here, where their memory is admitted; see
+// journal/backup-flow-control.md. The methods that ResultWriter also has have its contracts.
 class BackupSource {
  public:
   struct Dependencies {
@@ -41,6 +43,10 @@ class BackupSource {
   void HandleOutcome(const Outcome& outcome);
   void HandleRegistryChanged();
   void HandleReply(MachineId sender, const BackupReply& reply);
+  void HandleCredit(MachineId sender, const BackupCredit& credit);
+  // Continues the copies on this machine's disk, if CanResumeLocalCopies.
+  void Poll();
+  [[nodiscard]] bool CanResumeLocalCopies() const;
 
   void BeginResults(const ResultDescription& description);
   [[nodiscard]] std::vector<MachineId> GetBackupHolders(const CallId& call) const;
@@ -64,8 +70,14 @@ class BackupSource {
     // number of further copies is logarithmic in the total wait.
     Duration previous_wait{};
     bool is_overdue = false;
+    std::optional<BackupRows::Cursor> unsent_rows;  // Set while rows wait for its window.
+    Bytes token_bitmap;                             // Of the rows that it had at the inquiry.
 
     [[nodiscard]] Duration GetTotalWait() const { return previous_wait + sync_wait; }
+  };
+  struct Window {
+    std::uint64_t used_bytes = 0;
+    bool has_unsent_rows = false;  // Possibly of a backup that has ended since.
   };
   struct ProbeResult {
     Duration sync_wait{};
@@ -74,12 +86,12 @@ class BackupSource {
   struct Backup {
     ResultDescription description;
     BackupId id;
-    std::vector<Bytes> messages;  // The inline shard's rows, as whole BackupRow messages.
-    std::vector<std::shared_ptr<const RowBlock>> blocks;  // The planes' rows.
+    BackupRows rows;
     std::uint32_t row_count = 0;
     ResultSummary summary;
     std::vector<Holder> holders;
     MachineSet full_disks;
+    MachineSet stalled_disks;
     MachineSet probed_machines;
     std::map<MachineId, ProbeResult> probe_results;  // Of those that have answered.
     MachineId last_full_disk = kNoMachine;
@@ -94,7 +106,6 @@ class BackupSource {
     bool is_next_call = false;  // Of its job. The streaming holders have been told so.
 
     void CountRow(const StoredRow& row);
-    void FreeRows();
     [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
     [[nodiscard]] bool IsConfirmed() const;
     // Returns the wait for a sync after which a holder is overdue.
@@ -132,7 +143,8 @@ class BackupSource {
   // If the confirmed holders suffice, keeps `copy_count` of them and cancels all others.
   void ConfirmIfComplete(Backup& backup);
   void CancelHolders(Backup& backup);
-  [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
+  void FailBackup(Backup& backup, Failure failure);
+  void FailWithoutHolders(Backup& backup);
   [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
   // True if no earlier call of its job is undecided, so that the caller probably waits for it.
   [[nodiscard]] bool IsNextCall(const CallId& call) const;
@@ -140,7 +152,14 @@ class BackupSource {
   // Sends the row, if it is not empty, and with `seals` the seal.
   void SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
                     std::span<const Port> path = {});
-  void SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap);
+  [[nodiscard]] bool IsWindowFull(MachineId holder) const;
+  // Returns whether `holder` gets the rows from `cursor` on only later, and has them wait if so.
+  [[nodiscard]] bool DeferRows(Holder& holder, const BackupRows::Cursor& cursor);
+  void UseWindow(MachineId holder, std::uint64_t byte_count);
+  void SendBlock(Backup& backup, const Holder& holder, BackupRows::Block& block);
+  // Sends the rows that wait for `machine` until its window is full, oldest backup first.
+  void SendUnsentRows(MachineId machine);
+  void SendUnsentRows(Backup& backup, Holder& holder);
   void EndBackup(const CallId& call, const Outcome* known_outcome);
 
   const ClusterConfig& config_;
@@ -160,6 +179,7 @@ class BackupSource {
   bool is_active_ = false;
   std::uint32_t next_attempt_;
   std::map<CallId, Backup> backups_;
+  std::vector<Window> windows_;  // Per machine.
   std::vector<CallId> changed_calls_;
   Bytes message_buffer_;
 };

@@ -1,6 +1,5 @@
 // Writing, confirming and identifying copies.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "storage/replication/storage_messages.h"
 #include "storage/replication/test_store_cluster.h"
@@ -336,19 +335,6 @@ TEST(BackupTest, StepFailsIfTheOnlyOtherRackIsFull) {
   cluster.BeginEpoch();
   const StepId step = cluster.CommitStep(job, {0}, true, 10000);
   EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kOk);
-}
-
-// An expected failure (ST36): machines 0-2 have space for all copies, but share one rack.
-TEST(BackupTest, OneFullDiskFailsNoStepOnTwoRacks) {
-  ClusterConfig config = MakeTestConfig();
-  config.host_indexes = {0, 1, 2, 3};
-  config.rack_indexes = {0, 0, 0, 1};
-  TestStoreCluster cluster(config);
-  cluster.machines[3].disk.SetCapacity(0);
-  const CallId call = cluster.GetNextCall(cluster.CreateJob());
-  cluster.StoreResults(call, 0, 10000);
-  cluster.Run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed), "is_confirmed");
 }
 
 TEST(BackupTest, StepThatFitsNoDisksFailsWithBothNumbersAndDropsNothing) {

@@ -29,7 +29,9 @@ void ClientRequestService::AskMachines(Task& task, std::span<const MachineId> ma
                                        const Request& request, Handler handle_reply,
                                        const Continuation& continuation) {
   task.awaited_reply_count = machines.size();
+  const std::uint64_t round = task.round;
   const auto callback = BindTask(task, [=](Task& task, const typename Request::Reply& reply) {
+    if (task.round != round) return;
     handle_reply(task, reply);
     if (--task.awaited_reply_count == 0) continuation(task);
   });
@@ -73,6 +75,24 @@ void ClientRequestService::HandleConnectionClosed(ConnectionId connection) {
   });
 }
 
+void ClientRequestService::Poll(Time now) {
+  for (auto& [id, task] : tasks_) {
+    if (!task.awaits_tracker) continue;
+    task.tracker_deadline = std::min(task.tracker_deadline, now + kTransferTimeout);
+    if (now >= task.tracker_deadline) BypassTracker(task);
+  }
+}
+
+Time ClientRequestService::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const auto& [id, task] : tasks_) {
+    if (task.awaits_tracker)
+      deadline =
+          std::min(deadline, task.tracker_deadline == kNever ? Time{} : task.tracker_deadline);
+  }
+  return deadline;
+}
+
 // Another node may have acknowledged the step already. Only a root that can still write to the log
 // knows that it has all outcomes.
 void ClientRequestService::AwaitOutcome(Task& task, StepId step, const Continuation& continuation) {
@@ -90,6 +110,7 @@ void ClientRequestService::StartTask(Task& task, const FetchRequest& request) {
     // Any member may have a release of format version 1 that is not yet in the log.
     task.has_asked_all_members = step < registry_.format1_step_count;
     if (task.has_asked_all_members) return LocateCopies(task, peers_.GetMembers());
+    task.awaits_tracker = true;
     LocateCopies(task, std::array{peers_.GetTracker(rank), peers_.GetMachine()});
   });
 }
@@ -111,10 +132,28 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
               [this](Task& task) { ContinueFetch(task); });
 }
 
+// Without etcd's quorum, no epoch removes a dead tracker.
+void ClientRequestService::BypassTracker(Task& task) {
+  task.awaits_tracker = false;
+  for (const MachineId member : peers_.GetMembers()) {
+    const auto download_copy = [this, member, round = task.round](
+                                   Task& task, const LocateRequest::Reply& reply) {
+      if (task.round != round || std::ranges::count(reply.holders, member) == 0) return;
+      ++task.round;
+      task.tried_holders.Insert(member);
+      std::erase(task.untried_holders, member);
+      DownloadCopy(task, member);
+    };
+    peers_.SendRequest(member, LocateRequest{task.result}, BindTask(task, download_copy));
+  }
+}
+
 // One round of all members finds a copy, unless a repair and the removal of a surplus copy move it
 // meanwhile. The tracker then knows the new holder, so it is asked last, also after the
 // non-members.
 void ClientRequestService::ContinueFetch(Task& task) {
+  ++task.round;
+  task.awaits_tracker = false;
   if (!task.untried_holders.empty() && !task.is_released) {
     const MachineId holder = task.untried_holders.back();
     task.untried_holders.pop_back();

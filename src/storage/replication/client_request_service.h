@@ -33,6 +33,9 @@ class ClientRequestService {
   void BeginEpoch();
   void AddRequest(ConnectionId connection, const ClientRequest& request);
   void HandleConnectionClosed(ConnectionId connection);
+  // Both require an epoch.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   // New for each start of a request, so that a late callback finds none.
@@ -42,7 +45,10 @@ class ClientRequestService {
     ConnectionId connection = 0;
     ClientRequest request;
     std::size_t awaited_reply_count = 0;
+    std::uint64_t round = 0;  // The replies to the requests of earlier rounds are ignored.
     // For a fetch.
+    bool awaits_tracker = false;     // In its first round, until all members are asked too.
+    Time tracker_deadline = kNever;  // Until the next Poll.
     ResultId result;
     MachineSet tried_holders;
     std::vector<MachineId> untried_holders;
@@ -80,6 +86,8 @@ class ClientRequestService {
 
   void StartTask(Task& task, const FetchRequest& request);
   void LocateCopies(Task& task, std::span<const MachineId> machines);
+  // Downloads from the first member that has a copy, unless the current round ends before.
+  void BypassTracker(Task& task);
   void ContinueFetch(Task& task);
   void SearchNonMembers(Task& task);
   void DownloadCopy(Task& task, MachineId holder, const std::optional<CopyKey>& direct_key = {});

@@ -167,7 +167,8 @@ void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   Download& download = downloads_.at(download_id);
   const DownloadRequest& request = download.request;
   download.has_window_ended = false;
-  if (request.connection && environment_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
+  if (request.connection ? environment_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes
+                         : store_.IsBacklogged()) {
     download.pause_time = std::min(download.pause_time, now_);
     return;
   }

@@ -38,7 +38,8 @@ class CopyTransfer {
     std::function<void(const Seal&, const StoredRow&)> handle_row;
     // Gets a seal with kComplete, and otherwise nullptr.
     std::function<void(DownloadStatus, const Seal*)> handle_end;
-    // The next window waits while this client connection has much unread output.
+    // The next window waits while this client connection has much unread output. Without one, it
+    // waits while the disk has a backlog.
     std::optional<ConnectionId> connection;
     // Set to read over the management network, where `holder` need not be a member.
     std::optional<CopyKey> direct_key;
@@ -74,7 +75,7 @@ class CopyTransfer {
     std::uint64_t digest = 0;
     std::optional<std::uint64_t> order_id;
     bool has_order_changed = false;
-    Time pause_time = kNever;  // Since when it has waited for its connection.
+    Time pause_time = kNever;  // Since when it has waited for its connection or the disk.
     // The remaining fields serve only downloads with a connection.
     bool has_window_ended = false;  // The next Poll measures its duration, and requests the next.
     std::uint8_t window_exponent = 0;

@@ -131,7 +131,12 @@ TEST(DiskFaultTest, RepairLeavesASourceWhoseDiskIsStalled) {
 TEST(DiskFaultTest, HolderThatCannotCreateAFileIsReplaced) {
   TestStoreCluster cluster;
   cluster.machines[1].disk.SetStalled(true);
-  const StepId step = StoreOneResult(cluster, 3000);
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, 0, 3000);
+  cluster.Run(milliseconds(300));
+  ASSERT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Run();
   EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(1));
   cluster.Wipe(0);
   cluster.BeginEpoch();
@@ -327,6 +332,17 @@ TEST(DiskFaultTest, MemberThatCannotSyncACommitRecordHoldsBackOnlyThatOutcome) {
   EXPECT_THAT(list_pins(), ElementsAre(RangeSet::Range{step, step + 1}));
   cluster.Run(seconds(10));
   EXPECT_THAT(list_pins(), testing::IsEmpty());
+}
+
+TEST(DiskFaultTest, EmptyFileSystemsTakeTheCopiesOfManyFullOnesOfTheirHost) {
+  TestStoreCluster cluster(MakeTestConfig("4x4x1"), false);
+  for (MachineId id = 0; id < 16; ++id) {
+    cluster.machines[id].disk.SetFileSystemId(id);
+    if (id != 10 && id != 11) cluster.machines[id].disk.SetCapacity(100000);
+  }
+  cluster.RestartAll();
+  const StepId step = StoreOneResult(cluster, 3000);
+  EXPECT_EQ(cluster.GetFetchStatus(0, step, 0), FetchStatus::kOk);
 }
 
 }  // namespace

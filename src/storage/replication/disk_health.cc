@@ -25,7 +25,7 @@ void DiskHealth::MarkSlow(std::uint32_t row_count) {
       std::max<std::size_t>(1, std::min<std::size_t>(row_count, kMaxProbeBytes / row_bytes_));
 }
 
-bool DiskHealth::IsHung() const { return now_ >= store_.GetLog().GetSyncDeadline(kHungSyncTime); }
+bool DiskHealth::IsHung() const { return now_ >= GetStallDeadline(kHungSyncTime); }
 
 void DiskHealth::MarkFull(std::uint32_t row_count) {
   refused_bytes_ = std::min(store_.GetRequiredBytes(row_count), kLowDiskBytes);
@@ -38,14 +38,16 @@ void DiskHealth::CheckSpace() {
 }
 
 std::optional<SyncTicket> DiskHealth::WriteProbe(std::uint32_t row_count) {
-  if (const std::optional<CopyNumber> number = store_.BeginCopy(row_count, AllocationWait::kNone)) {
+  // Further rows would only wait in memory.
+  if (store_.GetLog().IsDiskBacklogged()) return std::nullopt;
+  if (const std::optional<CopyNumber> number = store_.BeginCopy(row_count)) {
+    const bool has_space = store_.GetSpaceState(*number) == SpaceState::kAvailable;
     const Bytes row(row_bytes_);
-    for (std::uint32_t index = 0; index < row_count; ++index) {
+    for (std::uint32_t index = 0; has_space && index < row_count; ++index) {
       if (!store_.AppendRow(*number, {.token_index = index, .bytes = row})) break;
     }
     store_.DropCopy(*number);
-  } else if (store_.GetLog().IsAllocating() && !store_.GetLog().HasLastAllocationFailed()) {
-    return std::nullopt;
+    if (!has_space && !store_.GetLog().HasLastAllocationFailed()) return std::nullopt;
   }
   return store_.GetLog().RequestSync();
 }
@@ -61,8 +63,7 @@ void DiskHealth::Poll(Time now) {
 }
 
 Time DiskHealth::GetNextDeadline() const {
-  return std::min(GetProbeTime(),
-                  IsStalled() ? kNever : store_.GetLog().GetSyncDeadline(kDiskTimeout));
+  return std::min(GetProbeTime(), IsStalled() ? kNever : GetStallDeadline(kDiskTimeout));
 }
 
 Time DiskHealth::GetProbeTime() const {

@@ -21,19 +21,23 @@ class DiskHealth {
   // A copy of `row_count` rows was stored sooner on another disk that started later.
   void MarkSlow(std::uint32_t row_count);
   [[nodiscard]] bool IsSlow() const { return is_slow_; }
-  // True while a sync has lasted kDiskTimeout. That alone refuses no copy, since all other disks
-  // may be the same device.
-  [[nodiscard]] bool IsStalled() const {
-    return now_ >= store_.GetLog().GetSyncDeadline(kDiskTimeout);
+  // Returns when the current sync, allocation or backlog has lasted `timeout`, or kNever.
+  [[nodiscard]] Time GetStallDeadline(Duration timeout) const {
+    const ResultLog& log = store_.GetLog();
+    return std::min({log.GetSyncDeadline(timeout), log.GetAllocationDeadline(timeout),
+                     store_.GetBacklogDeadline(timeout)});
   }
-  // True while a sync has lasted so long that steps fail. Only the status uses this and IsFull.
+  // True while one has lasted kDiskTimeout. That alone refuses no copy, since all other disks may
+  // be the same device.
+  [[nodiscard]] bool IsStalled() const { return now_ >= GetStallDeadline(kDiskTimeout); }
+  // True while one has lasted so long that steps fail. Only the status uses this and IsFull.
   [[nodiscard]] bool IsHung() const;
   // A copy of `row_count` rows was refused for lack of space.
   void MarkFull(std::uint32_t row_count);
   // True while the latest such copy does not fit, and less than kLowDiskBytes are free.
   [[nodiscard]] bool IsFull() const { return refused_bytes_ > 0; }
   // Writes a dummy copy of `row_count` rows, or none on a full disk, and requests its sync. Returns
-  // std::nullopt while the log waits for a file; try again after kSlowSyncTime.
+  // std::nullopt while the log waits for a file or for the device; try again after kSlowSyncTime.
   [[nodiscard]] std::optional<SyncTicket> WriteProbe(std::uint32_t row_count);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;

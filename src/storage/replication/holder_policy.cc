@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "topology/copy_holders.h"
@@ -10,7 +11,8 @@ namespace hulmesh {
 namespace {
 
 constexpr int kHostLevel = 1;
-// Of one host. A longer search would mostly delay the refusal.
+// Of one file system, whose machines may have spare files or quotas. A longer search would mostly
+// delay the refusal.
 constexpr int kMaxFullDiskCount = 8;
 
 }  // namespace
@@ -62,20 +64,26 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
                                                     std::span<const MachineId> all_candidates,
                                                     const DiskConditions& disks,
                                                     const MachinePredicate& is_allowed) const {
-  std::map<int, int> full_disk_counts;  // For each host with a full or slow disk.
-  for (const MachineId machine : disks.full_disks.ToVector()) {
-    ++full_disk_counts[GetDomain(kHostLevel, machine)];
-  }
-  for (const MachineId machine : disks.slow_disks.ToVector()) {
-    full_disk_counts.try_emplace(GetDomain(kHostLevel, machine));
-  }
+  const auto get_file_system = [&](MachineId machine) {
+    return std::pair<int, int>(GetDomain(kHostLevel, machine), machine < file_system_indexes_.size()
+                                                                   ? file_system_indexes_[machine]
+                                                                   : 0);
+  };
+  std::map<std::pair<int, int>, int> full_disk_counts;
+  for (const MachineId machine : disks.full_disks.ToVector())
+    ++full_disk_counts[get_file_system(machine)];
+  std::set<int> unhealthy_hosts;
+  for (const MachineId machine : (disks.full_disks | disks.slow_disks).ToVector())
+    unhealthy_hosts.insert(GetDomain(kHostLevel, machine));
   enum class Tier : std::uint8_t { kHealthyHost, kFastDisk, kSlowDisk };
   for (const Tier tier : {Tier::kHealthyHost, Tier::kFastDisk, Tier::kSlowDisk}) {
     const auto is_usable = [&](MachineId machine) {
       if (!is_allowed(machine)) return false;
-      const auto host = full_disk_counts.find(GetDomain(kHostLevel, machine));
-      if (host == full_disk_counts.end()) return true;
-      if (host->second >= kMaxFullDiskCount || disks.full_disks.Contains(machine)) return false;
+      if (!unhealthy_hosts.contains(GetDomain(kHostLevel, machine))) return true;
+      if (disks.full_disks.Contains(machine) ||
+          full_disk_counts[get_file_system(machine)] >= kMaxFullDiskCount) {
+        return false;
+      }
       if (disks.slow_disks.Contains(machine)) return tier == Tier::kSlowDisk;
       return tier != Tier::kHealthyHost || machine == all_candidates.front();
     };

@@ -28,6 +28,10 @@ class HolderPolicy {
   // Deferred machines count as configured only once they are among `joined_machines`.
   void SetMembers(const MachineSet& members, const MachineSet& drained,
                   const MachineSet& joined_machines = {});
+  // Takes, per machine, the index of its file system within its host. A missing one is 0.
+  void SetFileSystemIndexes(std::vector<std::uint16_t> indexes) {
+    file_system_indexes_ = std::move(indexes);
+  }
   // Returns `holders` without the drained members that are to hold no copies.
   [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   // Both compare with what the cluster is configured for, and with what its members allow.
@@ -35,8 +39,8 @@ class HolderPolicy {
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
   // Returns a further holder that satisfies `is_allowed`, from `first_candidates` or else from
   // `all_candidates`, which begin with the result's rank. Machines often share their host's disk,
-  // so it prefers the rank and the hosts without a full or slow one, and gives up on a host with
-  // many full ones. A slow disk is the last choice.
+  // so it prefers the rank and the hosts without a full or slow one, and gives up on a file system
+  // with many full ones. A slow disk is the last choice.
   [[nodiscard]] std::optional<MachineId> SelectHolder(
       std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
       std::span<const MachineId> all_candidates, const DiskConditions& disks,
@@ -66,6 +70,7 @@ class HolderPolicy {
   DomainCounts configured_counts_;
   MachineSet members_;
   MachineSet excluded_;
+  std::vector<std::uint16_t> file_system_indexes_;
   DomainCounts required_counts_{};
 };
 

@@ -21,7 +21,7 @@ void RepairTarget::HandleRequest(const ReplyAddress& address, RepairRequest requ
   }
   const Duration timeout = ScaleTimeout(kDiskTimeout, request.timeout_count);
   if ((health_.IsSlow() && !request.accepts_slow_disk) ||
-      now_ >= store_.GetLog().GetSyncDeadline(timeout)) {
+      now_ >= health_.GetStallDeadline(timeout)) {
     return peers_.SendReply(address, Reply::kDiskSlow);
   }
   if (request.action == RepairRequest::Action::kVerify) {
@@ -35,6 +35,14 @@ void RepairTarget::HandleRequest(const ReplyAddress& address, RepairRequest requ
 
 void RepairTarget::Poll(Time now) {
   now_ = now;
+  std::vector<ResultId> downloaded_ids;
+  for (auto& [id, repair] : repairs_) {
+    if (repair.seal) downloaded_ids.push_back(id);
+    if (!repair.address || now < GetBacklogDeadline(repair)) continue;
+    peers_.SendReply(*repair.address, Reply::kDiskSlow);
+    repair.address.reset();
+  }
+  for (const ResultId id : downloaded_ids) SealCopy(id);
   const ResultLog& log = store_.GetLog();
   for (; !syncing_copies_.empty() && log.IsSynced(syncing_copies_.front().ticket);
        syncing_copies_.pop_front()) {
@@ -49,10 +57,17 @@ void RepairTarget::Poll(Time now) {
 
 Time RepairTarget::GetNextDeadline() const {
   Time deadline = kNever;
+  for (const auto& [id, repair] : repairs_) {
+    if (repair.address) deadline = std::min(deadline, GetBacklogDeadline(repair));
+  }
   for (const SyncingCopy& copy : syncing_copies_) {
     if (copy.address) deadline = std::min(deadline, store_.GetLog().GetSyncDeadline(copy.timeout));
   }
   return deadline;
+}
+
+Time RepairTarget::GetBacklogDeadline(const Repair& repair) const {
+  return store_.GetBacklogDeadline(ScaleTimeout(kDiskTimeout, repair.request.timeout_count));
 }
 
 // A download from this machine checks each row and the digest, and drops a corrupt copy.
@@ -74,10 +89,10 @@ void RepairTarget::ContinueRepair(ResultId id) {
   std::optional<DirectSource>& direct_source = repair.request.direct_source;
   if (catalog_.FindCopy(id)) {
     AwaitSync({id, repair.address, ScaleTimeout(kDiskTimeout, repair.request.timeout_count)});
-  } else if (!repair.refusal && (!holders.empty() || direct_source)) {
+  } else if (!repair.is_disk_full && (!holders.empty() || direct_source)) {
     const auto store_row = [this, &repair](const Seal& seal, const StoredRow& row) {
       OpenCopy(repair, seal);
-      if (!repair.refusal && !store_.AppendRow(repair.number.value(), row)) RefuseCopy(repair);
+      repair.is_disk_full = repair.is_disk_full || !store_.AppendRow(repair.number.value(), row);
     };
     CopyTransfer::DownloadRequest download{id, kNoMachine, repair.request.timeout_count, store_row,
                                            std::bind_front(&RepairTarget::EndDownload, this, id)};
@@ -92,40 +107,47 @@ void RepairTarget::ContinueRepair(ResultId id) {
     transfer_.StartDownload(std::move(download));
     return;
   } else if (repair.address) {
-    peers_.SendReply(
-        *repair.address,
-        repair.refusal.value_or(repair.has_slow_source ? Reply::kSourceSlow : Reply::kUnavailable));
+    const Reply source_reply = repair.has_slow_source ? Reply::kSourceSlow : Reply::kUnavailable;
+    peers_.SendReply(*repair.address, repair.is_disk_full ? Reply::kDiskFull : source_reply);
   }
   repairs_.erase(id);
 }
 
 void RepairTarget::OpenCopy(Repair& repair, const Seal& seal) {
-  if (repair.number || repair.refusal) return;
+  if (repair.number || repair.is_disk_full) return;
   Require<CorruptData>(seal.row_count <= kMaxBatchTokenCount, "row_count={} is above {}",
                        seal.row_count, kMaxBatchTokenCount);
-  repair.number = store_.BeginCopy(seal.row_count, repair.request.accepts_slow_disk
-                                                       ? AllocationWait::kUnlimited
-                                                       : AllocationWait::kUntilTimeout);
-  if (!repair.number) RefuseCopy(repair);
-}
-
-void RepairTarget::RefuseCopy(Repair& repair) {
-  repair.refusal = store_.GetLog().IsAllocating() ? Reply::kDiskSlow : Reply::kDiskFull;
+  repair.number = store_.BeginCopy(seal.row_count);
+  repair.is_disk_full = !repair.number;
 }
 
 void RepairTarget::EndDownload(ResultId id, DownloadStatus status, const Seal* seal) {
   Repair& repair = repairs_.at(id);
   repair.has_slow_source |= status == DownloadStatus::kDiskSlow;
   if (seal != nullptr) OpenCopy(repair, *seal);
-  if (const std::optional<CopyNumber> number = std::exchange(repair.number, std::nullopt)) {
-    const bool is_complete = seal != nullptr && !repair.refusal;
-    if (is_complete && store_.SealCopy(*number, *seal, id.step)) {
-      catalog_.AddCopy(id, seal->call.job, *number);
-    } else {
-      if (is_complete) RefuseCopy(repair);
-      store_.DropCopy(*number);
-    }
+  if (seal != nullptr && !repair.is_disk_full) {
+    repair.seal = *seal;
+    return SealCopy(id);
   }
+  if (const auto number = std::exchange(repair.number, std::nullopt)) store_.DropCopy(*number);
+  ContinueRepair(id);
+}
+
+void RepairTarget::SealCopy(ResultId id) {
+  Repair& repair = repairs_.at(id);
+  const CopyNumber number = repair.number.value();
+  const Seal seal = repair.seal.value();
+  if (store_.GetSpaceState(number) == SpaceState::kAvailable &&
+      store_.SealCopy(number, seal, id.step)) {
+    catalog_.AddCopy(id, seal.call.job, number);
+  } else if (store_.GetSpaceState(number) == SpaceState::kAwaited) {
+    return;
+  } else {
+    repair.is_disk_full = true;
+    store_.DropCopy(number);
+  }
+  repair.number.reset();
+  repair.seal.reset();
   ContinueRepair(id);
 }
 

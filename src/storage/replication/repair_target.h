@@ -29,8 +29,9 @@ class RepairTarget {
     std::optional<ReplyAddress> address;  // Empty after the request's epoch.
     RepairRequest request;                // With the holders that remain to be tried.
     std::optional<CopyNumber> number;
-    std::optional<RepairRequest::Reply> refusal;  // If this disk has given no space.
+    bool is_disk_full = false;
     bool has_slow_source = false;
+    std::optional<Seal> seal;  // Of a complete download whose copy awaits space.
   };
   struct SyncingCopy {
     ResultId id;
@@ -42,7 +43,9 @@ class RepairTarget {
   void VerifyCopy(const SyncingCopy& copy, std::uint8_t timeout_count);
   void ContinueRepair(ResultId id);
   void OpenCopy(Repair& repair, const Seal& seal);
-  void RefuseCopy(Repair& repair);
+  // Seals the copy of a repair that has a `seal`, unless it still awaits space.
+  void SealCopy(ResultId id);
+  [[nodiscard]] Time GetBacklogDeadline(const Repair& repair) const;
   void EndDownload(ResultId id, DownloadStatus status, const Seal* seal);
   void AwaitSync(SyncingCopy copy);
   void ReportCopy(const SyncingCopy& copy);
@@ -53,7 +56,7 @@ class RepairTarget {
   CopyTransfer& transfer_;
   const DiskHealth& health_;
   Time now_{};
-  std::map<ResultId, Repair> repairs_;  // Each has a download.
+  std::map<ResultId, Repair> repairs_;  // Each has a download or a `seal`.
   std::deque<SyncingCopy> syncing_copies_;
 };
 

@@ -186,6 +186,7 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   cluster.Start(2);
   cluster.BeginEpoch();
   cluster.Run();
+  cluster.Append(JobEnded{job});  // As in each recovery.
   cluster.registry.results = recovered_retention;
   cluster.registry.decided_step_count = 100;
   cluster.RestartAll();
@@ -249,6 +250,18 @@ TEST(RepairTest, NextTrackerLearnsOfACorruptCopyThatWasDroppedJustBeforeItsPrede
   cluster.Run();
   EXPECT_EQ(cluster.GetCounts().value().lost_count, 1U);
   EXPECT_THAT(cluster.machines[0].store->FindSoleHolders().value().ToVector(), ElementsAre(2));
+}
+
+TEST(RepairTest, FetchNeedsNoEpochAfterTheCrashOfTheTracker) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
+  cluster.is_etcd_reachable = false;
+  cluster.Kill(0);
+  for (const MachineId id : {1, 2, 3}) {
+    cluster.machines[id].store->HandleFetch(1, {1, step, 0});
+    cluster.Run(std::chrono::milliseconds(1100));
+    EXPECT_EQ(cluster.TakeFetched(id).value().rows.size(), 5U);
+  }
 }
 
 }  // namespace

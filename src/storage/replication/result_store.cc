@@ -144,11 +144,13 @@ class ReplicatedResultStore final : public ResultStore {
       HandleWaitingMessages();
       locator_.Poll();
       tracker_.Poll(now);
+      requests_.Poll(now);
       AnswerLists();
       ReportCounts(now);
     }
     store_.Poll(now);
     if (is_active_) transfer_.Poll(now);
+    source_.Poll();  // It can renew a backlog, so the other writers go first.
     reclaimer_.Poll();
     DiscardCorruptCopies();
     if (log_.IsAboutToSync()) {
@@ -162,17 +164,17 @@ class ReplicatedResultStore final : public ResultStore {
   [[nodiscard]] Time GetNextDeadline() const override {
     if (peers_.HasLocalMessages() || (log_.IsOpen() && importer_.HasWork()) ||
         (!deferred_messages_.empty() && CanHandle(deferred_messages_.front().bytes)) ||
-        NeedsInventories()) {
+        NeedsInventories() || source_.CanResumeLocalCopies()) {
       return {};
     }
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
-    return std::min({deadline, pinner_.GetNextDeadline(), outcome_finder_.GetNextDeadline(),
-                     holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
-                     slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
-                     transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
-                     locator_.GetNextDeadline(), surveyor_.GetNextDeadline(),
-                     MakeCountReport() != last_report_ ? next_report_time_ : kNever});
+    return std::min(
+        {deadline, pinner_.GetNextDeadline(), outcome_finder_.GetNextDeadline(),
+         holder_.GetNextDeadline(), tracker_.GetNextDeadline(), slow_disks_.GetNextDeadline(),
+         health_.GetNextDeadline(), transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
+         locator_.GetNextDeadline(), surveyor_.GetNextDeadline(), requests_.GetNextDeadline(),
+         MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
   void ProposeEntries(std::vector<LogEntry>& entries) override {
@@ -296,6 +298,7 @@ class ReplicatedResultStore final : public ResultStore {
 
   void CompleteSyncs(Time now) {
     log_.CompleteSyncs(now);
+    store_.ContinueWrites(now);
     holder_.Poll(now);
     if (is_active_) health_.Poll(now);
     repair_target_.Poll(now);
@@ -350,7 +353,8 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const auto count_reply = [this](EmptyReply) {
       if (--awaited_inventory_count_.value() == 0) {
-        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{catalog_.FindUnloggedExpiry()});
+        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{catalog_.FindUnloggedExpiry(),
+                                                              disk_.GetFileSystemId()});
       }
     };
     awaited_inventory_count_ = 1;
@@ -425,6 +429,7 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kInventoryComplete:
         return root_service_.HandleInventoryComplete(sender, Decode<InventoryComplete>(fields));
       case StorageMessageType::kRepairStart:
+        policy_.SetFileSystemIndexes(Decode<RepairStart>(fields).file_system_indexes);
         return tracker_.StartRepair();
       case StorageMessageType::kCountReport:
         return root_service_.HandleCountReport(sender, Decode<CountReport>(fields));
@@ -477,6 +482,8 @@ class ReplicatedResultStore final : public ResultStore {
         return outcome_finder_.HandleRequest(sender, reader.Take<LookupRequest>());
       case StorageMessageType::kLookupReply:
         return outcome_finder_.HandleReply(reader.Take<LookupReply>());
+      case StorageMessageType::kBackupCredit:
+        return source_.HandleCredit(sender, reader.Take<BackupCredit>());
       case StorageMessageType::kBackupReply:
         return source_.HandleReply(sender, reader.Take<BackupReply>());
       default:

@@ -24,6 +24,7 @@ void RootStorageService::EndEpoch() {
 void RootStorageService::HandleInventoryComplete(MachineId sender,
                                                  const InventoryComplete& notice) {
   if (notice.unlogged_expiry) unlogged_expiries_.push_back(*notice.unlogged_expiry);
+  file_system_ids_[sender] = notice.file_system_id;
   inventoried_members_.Insert(sender);
   StartRepairIfReady();
 }
@@ -34,7 +35,23 @@ void RootStorageService::StartRepairIfReady() {
     return;
   }
   inventoried_members_ = {};
-  for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, RepairStart{});
+  const RepairStart notice{NumberFileSystems()};
+  for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, notice);
+}
+
+std::vector<std::uint16_t> RootStorageService::NumberFileSystems() const {
+  std::map<int, std::map<std::uint64_t, std::uint16_t>> indexes_by_host;
+  std::vector<std::uint16_t> indexes;
+  for (const MachineId member : peers_.GetMembers()) {
+    auto& host_indexes =
+        indexes_by_host[config_.host_indexes.empty() ? 0 : config_.host_indexes[member]];
+    const std::uint16_t index =
+        host_indexes.emplace(file_system_ids_.at(member), host_indexes.size()).first->second;
+    if (index == 0) continue;
+    indexes.resize(member + 1);
+    indexes[member] = index;
+  }
+  return indexes;
 }
 
 void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {

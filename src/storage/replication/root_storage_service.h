@@ -38,12 +38,15 @@ class RootStorageService {
   };
 
   void StartRepairIfReady();
+  // Returns RepairStart::file_system_indexes.
+  [[nodiscard]] std::vector<std::uint16_t> NumberFileSystems() const;
   void ProposeRepairState(std::vector<LogEntry>& entries) const;
 
   const ClusterConfig& config_;
   const Registry& registry_;
   StorePeers& peers_;
   MachineSet inventoried_members_;
+  std::map<MachineId, std::uint64_t> file_system_ids_;
   std::vector<ExpiredSteps> unlogged_expiries_;  // That are not proposed yet.
   std::uint64_t expiry_update_count_ =
       0;  // Of ResultRetention, once the proposed ones are applied.

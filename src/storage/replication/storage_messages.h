@@ -25,6 +25,7 @@ enum class StorageMessageType : std::uint8_t {
   kLookupRequest,
   kLookupReply,
   kBackupProbe,
+  kBackupCredit,
   // All others.
   kReply = 32,
   kReceiptNotice,
@@ -102,7 +103,19 @@ struct BackupInquiry {
   BackupId id;
   std::uint32_t row_count = 0;
   bool accepts_slow_disk = false;
-  HULMESH_FIELDS(id, row_count, accepts_slow_disk)
+  bool accepts_stalled_disk = false;  // Among the slow ones.
+  HULMESH_FIELDS(id, row_count, accepts_slow_disk, accepts_stalled_disk)
+};
+
+// In one epoch, a source has at most about this many bytes of rows without credit at each holder,
+// for all its backups. A row counts with the size of its record in the result log.
+inline constexpr std::uint64_t kBackupWindowBytes = 16 << 20;
+
+// From a holder whose disk has no backlog, for rows that it has stored or discarded.
+struct BackupCredit {
+  static constexpr auto kType = StorageMessageType::kBackupCredit;
+  std::uint64_t byte_count = 0;
+  HULMESH_FIELDS(byte_count)
 };
 
 // Asks a machine that might replace an overdue holder to write and sync one row. Answered with
@@ -121,12 +134,14 @@ struct BackupCancellation {
   HULMESH_FIELDS(id, is_slow)
 };
 
-// kSyncing says that a seal has waited long for its sync, and is repeated at growing intervals.
+// kSyncing says that a seal has waited long for the disk, and is repeated at growing intervals.
+// kDiskStalled is a kDiskSlow of a disk that makes no progress.
 enum class BackupStatus : std::uint8_t {
   kAccepted,
   kConfirmed,
   kDiskFull,
   kDiskSlow,
+  kDiskStalled,
   kSyncing,
   kProbed
 };
@@ -206,13 +221,15 @@ struct Inventory {
 struct InventoryComplete {
   static constexpr auto kType = StorageMessageType::kInventoryComplete;
   std::optional<ExpiredSteps> unlogged_expiry;  // As in CopyCatalog.
-  HULMESH_FIELDS(unlogged_expiry)
+  std::uint64_t file_system_id = 0;             // As in Disk.
+  HULMESH_FIELDS(unlogged_expiry, file_system_id)
 };
 
 // From the root: the inventories of all members are complete, and the log has their expiry.
 struct RepairStart {
   static constexpr auto kType = StorageMessageType::kRepairStart;
-  HULMESH_FIELDS()
+  std::vector<std::uint16_t> file_system_indexes;  // As in HolderPolicy.
+  HULMESH_FIELDS(file_system_indexes)
 };
 
 // To the root, whenever it changes.

@@ -13,6 +13,8 @@ constexpr std::size_t kKeptReceiptRangeCount = 1024;
 constexpr std::size_t kMaxReceiptRangeCount = 32768;
 constexpr std::size_t kCompactionBatchBytes = 1 << 20;
 constexpr std::size_t kSealRecordBytes = 80;
+// The first failure may be that of a larger file than the copy needs.
+constexpr int kMaxAllocationFailureCount = 2;
 // Metadata shares the sync of the next copy. It gets its own after kMetadataDelay, or later if
 // copies or changes have been following each other within kMaxStepGap. While a copy is being
 // written, it waits for kBusyMetadataDelay. Measurements: journal/result-log.md and small-syncs.md.
@@ -106,15 +108,56 @@ std::uint64_t CopyStore::GetRequiredBytes(std::uint32_t row_count) const {
   return row_count * (kRowRecordHeadBytes + row_bytes_) + kSealRecordBytes;
 }
 
-std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count, AllocationWait wait) {
-  if (!log_.ReserveSpace(GetRequiredBytes(row_count), wait)) return std::nullopt;
+std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count) {
+  const std::uint64_t required_bytes = GetRequiredBytes(row_count);
+  const bool is_reserved = log_.ReserveSpace(required_bytes);
+  if (!is_reserved && !log_.IsAllocating()) return std::nullopt;
   has_begun_copy_ = true;
   const CopyNumber number = BeginUnreservedCopy();
   Copy& copy = GetCopy(number);
-  copy.reserved_bytes = GetRequiredBytes(row_count);
-  copy.wait = wait;
+  (is_reserved ? copy.reserved_bytes : copy.unreserved_bytes) = required_bytes;
+  copy.wait = AllocationWait::kNone;
   copy.rows.reserve(row_count);
+  if (!is_reserved) AwaitSpace(number, copy);
   return number;
+}
+
+bool CopyStore::AwaitSpace(CopyNumber number, Copy& copy) {
+  if (!log_.IsAllocating()) return false;
+  copy.space_state = SpaceState::kAwaited;
+  awaiting_copies_.insert(number);
+  return true;
+}
+
+bool CopyStore::ResumeCopy(CopyNumber number, Copy& copy) {
+  if (copy.unreserved_bytes > 0) {
+    if (!log_.ReserveSpace(copy.unreserved_bytes)) return false;
+    copy.reserved_bytes = std::exchange(copy.unreserved_bytes, 0);
+  }
+  auto row = copy.held_rows.begin();
+  while (row != copy.held_rows.end() && WriteRow(number, copy, Decode<StoredRow>(*row))) ++row;
+  copy.held_rows.erase(copy.held_rows.begin(), row);
+  return copy.held_rows.empty();
+}
+
+void CopyStore::ContinueWrites(Time now) {
+  if (!log_.IsAllocating()) {
+    const int failure_count = log_.HasLastAllocationFailed() ? 1 : 0;
+    for (const CopyNumber number : std::exchange(awaiting_copies_, {})) {
+      Copy& copy = GetCopy(number);
+      copy.allocation_failure_count += failure_count;
+      const bool may_resume = copy.allocation_failure_count < kMaxAllocationFailureCount;
+      if (may_resume && ResumeCopy(number, copy)) {
+        copy.space_state = SpaceState::kAvailable;
+      } else if (!may_resume || !AwaitSpace(number, copy)) {
+        copy.space_state = SpaceState::kLacking;
+        log_.RemoveUnneededSpareSegments();  // Other machines may share the disk.
+      }
+    }
+  }
+  if (backlog_start_time_ != kNever) backlog_time_ += now - backlog_check_time_;
+  backlog_check_time_ = now;
+  backlog_start_time_ = IsBacklogged() ? std::min(backlog_start_time_, now) : kNever;
 }
 
 CopyNumber CopyStore::BeginUnreservedCopy() {
@@ -137,7 +180,7 @@ void CopyStore::UseReservedRow(Copy& copy) {
 bool CopyStore::AppendBlock(CopyNumber number, RowBlock& block) {
   for (const StoredRow& row : block.GetRows()) CheckRowSize(row);
   Copy& copy = GetCopy(number);
-  if (!log_.AppendInPlace(number, block, copy.rows)) {
+  if (copy.space_state != SpaceState::kAvailable || !log_.AppendInPlace(number, block, copy.rows)) {
     return std::ranges::all_of(block.GetRows(),
                                [&](const StoredRow& row) { return AppendRow(number, row); });
   }
@@ -151,6 +194,16 @@ bool CopyStore::AppendBlock(CopyNumber number, RowBlock& block) {
 bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
   CheckRowSize(row);
   Copy& copy = GetCopy(number);
+  if (copy.space_state == SpaceState::kAvailable) {
+    if (WriteRow(number, copy, row)) return true;
+    AwaitSpace(number, copy);
+  }
+  if (copy.space_state != SpaceState::kAwaited) return false;
+  copy.held_rows.push_back(Encode(row));
+  return true;
+}
+
+bool CopyStore::WriteRow(CopyNumber number, Copy& copy, const StoredRow& row) {
   UseReservedRow(copy);
   EncodeRecord(RowRecord{number, row}, record_);
   const std::optional<RecordLocation> location = log_.AppendRecord(number, record_, copy.wait);
@@ -164,9 +217,12 @@ bool CopyStore::SealCopy(CopyNumber number, const Seal& seal, std::optional<Step
   HULMESH_CHECK(HasRowsOf(number, seal), "copy={} does not match its seal", number);
   Copy& copy = GetCopy(number);
   log_.ReturnSpace(std::exchange(copy.reserved_bytes, 0));
-  copy.seal = {number, seal, step};
+  const auto previous_seal = std::exchange(copy.seal, SealRecord{number, seal, step});
   copy.seal_ticket = log_.GetNextSync();
-  return WriteSeal(copy, copy.wait);
+  if (WriteSeal(copy, copy.wait)) return true;
+  copy.seal = previous_seal;
+  AwaitSpace(number, copy);
+  return false;
 }
 
 void CopyStore::CommitCopy(CopyNumber number, StepId step) {
@@ -185,6 +241,7 @@ void CopyStore::DropCopy(CopyNumber number) {
   for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(location);
   if (copy.seal_location) log_.ReleaseRecord(*copy.seal_location);
   live_copies_.Erase(number);
+  awaiting_copies_.erase(number);
   unwritten_commits_.erase(number);
   corrupt_copies_.erase(number);
   is_state_changed_ = true;
@@ -270,7 +327,8 @@ void CopyStore::Poll(Time now) {
   if (!log_.IsOpen()) return;
   if (now >= log_.GetMaintenanceTime()) {
     const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
-    if (sparse && !is_moving_rows_ && !CompactSegment(*sparse)) log_.PostponeCompaction();
+    if (sparse && !is_moving_rows_ && (log_.IsDiskBacklogged() || !CompactSegment(*sparse)))
+      log_.PostponeCompaction();
   }
   MeasureStepGap(now);
   FlushMetadata(now);
@@ -287,7 +345,10 @@ void CopyStore::MeasureStepGap(Time now) {
 Time CopyStore::GetNextDeadline() const {
   if (log_.HasCompleteRead()) return {};
   if (!log_.IsOpen()) return kNever;
-  if (log_.IsAboutToSync()) return {};
+  if (log_.IsAboutToSync() || (!awaiting_copies_.empty() && !log_.IsAllocating()) ||
+      IsBacklogged() != (backlog_start_time_ != kNever)) {
+    return {};
+  }
   if (metadata_change_time_ == kNever)
     return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
   return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());

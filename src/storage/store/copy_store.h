@@ -11,6 +11,12 @@
 
 namespace hulmesh {
 
+enum class SpaceState : std::uint8_t {
+  kAvailable,
+  kAwaited,  // The disk is creating a file. The copy's rows wait in memory.
+  kLacking,  // The disk has turned out to be full, so the copy must be dropped.
+};
+
 // The copies, receipts and checkpoint of one data directory. A copy is the results of one rank in
 // one call: rows in any order, and then a seal. Writes are durable after the next sync of
 // `GetLog()`.
@@ -30,18 +36,18 @@ class CopyStore {
   [[nodiscard]] std::size_t GetCorruptCopyCount() const { return corrupt_copy_count_; }
 
   [[nodiscard]] std::uint64_t GetRequiredBytes(std::uint32_t row_count) const;
-  // Reserves the space of `row_count` rows. Returns std::nullopt if the disk lacks it or `wait` has
-  // ended. `wait` also applies to the copy's rows and seal.
-  [[nodiscard]] std::optional<CopyNumber> BeginCopy(
-      std::uint32_t row_count, AllocationWait wait = AllocationWait::kUntilTimeout);
+  // Reserves the space of `row_count` rows, or starts to. Returns std::nullopt if the disk is full.
+  [[nodiscard]] std::optional<CopyNumber> BeginCopy(std::uint32_t row_count);
+  [[nodiscard]] SpaceState GetSpaceState(CopyNumber number) { return GetCopy(number).space_state; }
   // Starts a copy that may use the space that reservations leave free, and wait without a limit.
   [[nodiscard]] CopyNumber BeginUnreservedCopy();
-  // These three return false if the disk is full or slow. The first two throw CorruptData, and
+  // These three return false if the disk is full. The first two throw CorruptData, and
   // append nothing, if a row is too long.
   [[nodiscard]] bool AppendRow(CopyNumber number, const StoredRow& row);
   // No other thread may use `block` yet. The disk may read it later, so it can be appended once.
   [[nodiscard]] bool AppendBlock(CopyNumber number, RowBlock& block);
-  // Requires HasRowsOf. A copy may be sealed again.
+  // Requires SpaceState::kAvailable and HasRowsOf. It also returns false if the copy then awaits
+  // space. A copy may be sealed again.
   [[nodiscard]] bool SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step);
   // Records the step of a sealed copy. On a full or slow disk that happens later; see
   // HasUnwrittenCommits.
@@ -79,6 +85,19 @@ class CopyStore {
   // Returns false if the disk is full or `wait` has ended.
   bool WriteState(AllocationWait wait = AllocationWait::kUnlimited);
 
+  // True while rows wait in memory, for a file or for the device. Whoever brings more should pause.
+  [[nodiscard]] bool IsBacklogged() const {
+    return !awaiting_copies_.empty() || log_.IsDiskBacklogged();
+  }
+  // Returns when the current backlog has lasted `timeout`, or kNever.
+  [[nodiscard]] Time GetBacklogDeadline(Duration timeout) const {
+    return backlog_start_time_ == kNever ? kNever : backlog_start_time_ + timeout;
+  }
+  // Returns the total duration of all backlogs.
+  [[nodiscard]] Duration GetBacklogTime() const { return backlog_time_; }
+  // Continues the copies that await space. Call it after ResultLog::CompleteSyncs.
+  void ContinueWrites(Time now);
+
   // Completes reads, writes what is due, and moves the live records out of sparse segments.
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
@@ -89,6 +108,10 @@ class CopyStore {
     std::uint64_t digest = 0;
     std::uint64_t reserved_bytes = 0;
     AllocationWait wait = AllocationWait::kUnlimited;
+    SpaceState space_state = SpaceState::kAvailable;
+    std::uint64_t unreserved_bytes = 0;  // That it still has to reserve.
+    std::vector<Bytes> held_rows;        // Encoded StoredRows, while it awaits space.
+    int allocation_failure_count = 0;
     SyncTicket seal_ticket = 0;
     std::optional<SealRecord> seal;
     std::optional<RecordLocation> seal_location;
@@ -102,6 +125,12 @@ class CopyStore {
   [[nodiscard]] Copy& GetCopy(CopyNumber number);
   void CheckRowSize(const StoredRow& row) const;
   void UseReservedRow(Copy& copy);
+  [[nodiscard]] bool WriteRow(CopyNumber number, Copy& copy, const StoredRow& row);
+  // After a failed reservation or write: has the copy await space, and returns true, if the log is
+  // creating a file.
+  bool AwaitSpace(CopyNumber number, Copy& copy);
+  // Returns whether the copy has its reservation, and the log all its rows.
+  [[nodiscard]] bool ResumeCopy(CopyNumber number, Copy& copy);
   [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location,
                                    AllocationWait wait);
   [[nodiscard]] bool WriteSeal(Copy& copy, AllocationWait wait = AllocationWait::kNone);
@@ -120,6 +149,10 @@ class CopyStore {
   std::array<std::pair<CopyNumber, Copy*>, 8> recent_copies_{};
   RangeSet live_copies_;
   CopyNumber next_copy_ = 1;
+  std::set<CopyNumber> awaiting_copies_;
+  Time backlog_start_time_ = kNever;
+  Time backlog_check_time_{};
+  Duration backlog_time_{};
   std::set<CopyNumber> unwritten_commits_;
   std::set<CopyNumber> corrupt_copies_;
   std::size_t corrupt_copy_count_ = 0;

@@ -10,6 +10,9 @@ namespace hulmesh {
 
 using SyncId = std::uint64_t;  // Counts the calls of Disk::StartSync from 1.
 
+// Keeps a device busy while its writers learn that they may continue.
+inline constexpr std::size_t kMaxUnwrittenBytes = 8 << 20;
+
 // Says how much of the space that results leave free an allocation may take.
 enum class AllocationPurpose : std::uint8_t {
   kResults,     // None.
@@ -35,6 +38,8 @@ class Disk {
   // Sees all earlier writes. Yields fewer bytes at the end of the file, and none if it is absent.
   [[nodiscard]] virtual std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                                      std::size_t size) = 0;
+  // Equal for the directories of one host that share their free space.
+  [[nodiscard]] virtual std::uint64_t GetFileSystemId() const = 0;
   // Returns the space that results may still take.
   [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
   // Returns whether etcd members on this file system have outgrown the space that results leave
@@ -59,6 +64,9 @@ class Disk {
   virtual void WriteInPlace(std::shared_ptr<std::uint8_t[]> bytes, std::size_t size) = 0;
   // Starts to move the written bytes to the device, so that the next sync has less to do.
   virtual void StartWriteBack() = 0;
+  // True while more than kMaxUnwrittenBytes wait in memory for the device. The end of that state is
+  // signaled like a complete sync.
+  [[nodiscard]] virtual bool IsBacklogged() const = 0;
   // Once the sync is complete, all earlier writes survive a power loss; on a disk that was opened
   // without syncs, only a crash of the process. The next Write needs a new position.
   virtual SyncId StartSync(Time now) = 0;

@@ -26,6 +26,7 @@ std::future<Result> MemoryDisk::MakeFuture(Result result) {
 void MemoryDisk::SetStalled(bool is_stalled) {
   is_stalled_ = is_stalled;
   if (is_stalled) return;
+  unwritten_bytes_ = 0;
   for (const auto& complete : std::exchange(stalled_completions_, {})) complete();
 }
 
@@ -95,6 +96,7 @@ void MemoryDisk::Write(ByteView head, ByteView tail) {
   content.resize(std::max(content.size(), end_offset));
   CopyBytes(tail, CopyBytes(head, content.data() + write_offset_));
   write_offset_ = end_offset;
+  if (is_stalled_) unwritten_bytes_ += head.size() + tail.size();
 }
 
 SyncId MemoryDisk::StartSync(Time now) {

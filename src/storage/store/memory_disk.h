@@ -19,6 +19,7 @@ class MemoryDisk final : public Disk {
   // All futures are ready at once, unless the disk is stalled.
   [[nodiscard]] std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                              std::size_t size) override;
+  [[nodiscard]] std::uint64_t GetFileSystemId() const override { return file_system_id_; }
   [[nodiscard]] std::uint64_t GetFreeBytes() override;
   [[nodiscard]] bool IsEtcdShortOfSpace() override { return is_etcd_short_of_space_; }
   [[nodiscard]] std::uint64_t GetMaxFileBytes() const override { return UINT64_MAX; }
@@ -31,6 +32,7 @@ class MemoryDisk final : public Disk {
     Write({bytes.get(), size}, {});
   }
   void StartWriteBack() override { ++write_back_count_; }
+  [[nodiscard]] bool IsBacklogged() const override { return unwritten_bytes_ > kMaxUnwrittenBytes; }
   SyncId StartSync(Time now) override;
   [[nodiscard]] SyncId PollSyncs(Time now) override;
   [[nodiscard]] Duration GetBusyTime() const override { return busy_time_; }
@@ -56,7 +58,8 @@ class MemoryDisk final : public Disk {
     headroom_bytes_ = headroom_bytes;
   }
   void SetEtcdShortOfSpace(bool is_short) { is_etcd_short_of_space_ = is_short; }
-  // While the disk is stalled, no read, allocation or sync completes.
+  void SetFileSystemId(std::uint64_t id) { file_system_id_ = id; }
+  // While the disk is stalled, no read, write, allocation or sync completes.
   void SetStalled(bool is_stalled);
 
   // Models the end of the process: the writes since the last StartSync are lost, and the other
@@ -73,6 +76,7 @@ class MemoryDisk final : public Disk {
   void SetFile(const std::string& name, Bytes content);
 
   [[nodiscard]] std::size_t GetUsedBytes() const { return used_bytes_; }
+  [[nodiscard]] std::size_t GetUnwrittenBytes() const { return unwritten_bytes_; }
   [[nodiscard]] std::uint64_t GetWriteBackCount() const { return write_back_count_; }
   [[nodiscard]] std::uint64_t GetSyncCount() const { return started_sync_; }
 
@@ -117,6 +121,8 @@ class MemoryDisk final : public Disk {
   std::size_t capacity_bytes_ = std::size_t{1} << 60U;
   std::size_t headroom_bytes_ = 0;
   std::size_t used_bytes_ = 0;
+  std::size_t unwritten_bytes_ = 0;
+  std::uint64_t file_system_id_ = 0;
   bool is_etcd_short_of_space_ = false;
   bool is_stalled_ = false;
   std::vector<std::function<void()>> stalled_completions_;

@@ -80,14 +80,14 @@ void ResultLog::Open(ClusterId cluster, MachineId machine) {
   ScheduleMaintenance();
 }
 
-bool ResultLog::ReserveSpace(std::uint64_t byte_count, AllocationWait wait) {
+bool ResultLog::ReserveSpace(std::uint64_t byte_count) {
   reservation_time_ = now_;
   ScheduleMaintenance();
   reserved_bytes_ += byte_count;
   const std::uint64_t required_bytes = AddMargin(reserved_bytes_);
   const std::uint64_t previous_peak_bytes =
       std::exchange(peak_reserved_bytes_, std::max(peak_reserved_bytes_, reserved_bytes_));
-  if (GetUnusedBytes() < required_bytes) FinishAllocation(wait);
+  if (GetUnusedBytes() < required_bytes) FinishAllocation(AllocationWait::kNone);
 
   const std::size_t spare_count = spare_segments_.size();
   while (GetUnusedBytes() < required_bytes) {
@@ -95,7 +95,7 @@ bool ResultLog::ReserveSpace(std::uint64_t byte_count, AllocationWait wait) {
     const std::uint64_t free_bytes = disk_.GetFreeBytes();
     const std::uint64_t size = FitSegmentSize(missing_bytes, free_bytes);
     if (std::max(size, missing_bytes) > free_bytes ||
-        !AllocateSegment(size, AllocationPurpose::kResults, wait)) {
+        !AllocateSegment(size, AllocationPurpose::kResults, AllocationWait::kNone)) {
       while (!IsAllocating() && spare_segments_.size() > spare_count) {
         RemoveSpareSegment(spare_segments_.size() - 1);
       }
@@ -240,6 +240,7 @@ void ResultLog::CompleteSyncs(Time now) {
   if (!is_open_) return;
   if (disk_.PollSyncs(now) >= disk_sync_) completed_sync_ = started_sync_;
   FinishAllocation(AllocationWait::kNone);
+  if (allocation_) allocation_->start_time = std::min(allocation_->start_time, now);
   for (; !empty_segments_.empty() && IsSynced(empty_segments_.front().ticket);
        empty_segments_.pop_front()) {
     const SegmentId id = empty_segments_.front().id;
@@ -332,16 +333,12 @@ bool ResultLog::IsIdle() const {
 
 void ResultLog::StartAllocation(std::uint64_t size, AllocationPurpose purpose) {
   const SegmentId id = next_segment_++;
-  allocation_ = {id, size, disk_.StartAllocation(MakeSegmentName(id), size, purpose),
-                 now_ + kDiskTimeout};
+  allocation_ = {id, size, disk_.StartAllocation(MakeSegmentName(id), size, purpose)};
 }
 
 bool ResultLog::FinishAllocation(AllocationWait wait) {
   if (!allocation_) return false;
-  if (wait == AllocationWait::kUntilTimeout) {
-    allocation_->is_allocated.wait_for(std::exchange(allocation_->deadline, now_) - now_);
-  }
-  if (wait != AllocationWait::kUnlimited && !IsFutureReady(allocation_->is_allocated)) return false;
+  if (wait == AllocationWait::kNone && !IsFutureReady(allocation_->is_allocated)) return false;
   PendingAllocation allocation = std::move(*allocation_);
   allocation_.reset();
   has_last_allocation_failed_ = !allocation.is_allocated.get();

@@ -17,12 +17,11 @@ using SyncTicket = std::uint64_t;  // Counts the syncs of one ResultLog from 1.
 // A sync or an allocation that takes this long shows a slow disk, whatever other disks do.
 inline constexpr Duration kDiskTimeout = std::chrono::seconds(2);
 
-// For how long a call may block the event loop if it needs a new file. The allocation goes on after
-// the call has failed; see ResultLog::IsAllocating.
+// Whether a call may block if it needs a new file. Otherwise the allocation goes on after the call
+// has failed; see ResultLog::IsAllocating.
 enum class AllocationWait : std::uint8_t {
   kNone,
-  kUntilTimeout,  // kDiskTimeout, from the start of the allocation.
-  kUnlimited,
+  kUnlimited,  // Only for the conversion of format version 1, before the store takes part.
 };
 
 struct RecordLocation {
@@ -51,15 +50,21 @@ class ResultLog {
   void Open(ClusterId cluster, MachineId machine);
   [[nodiscard]] bool IsOpen() const { return is_open_; }
 
-  // Allocates the space for `byte_count` further bytes, or returns false if the disk lacks it or
-  // `wait` has ended. It needs a new file only if the reservations exceed those of the recent
-  // steps.
-  [[nodiscard]] bool ReserveSpace(std::uint64_t byte_count, AllocationWait wait);
+  // Reserves `byte_count` further bytes, or returns false if the disk lacks them or is still
+  // allocating them. It needs a new file only if the reservations exceed those of the recent steps.
+  [[nodiscard]] bool ReserveSpace(std::uint64_t byte_count);
   // After a reservation or an append has failed: true if the disk is slow, and not known to be
   // full.
   [[nodiscard]] bool IsAllocating() const { return allocation_.has_value(); }
+  // Returns when the allocation in progress has lasted `timeout`, or kNever.
+  [[nodiscard]] Time GetAllocationDeadline(Duration timeout) const {
+    return allocation_ && allocation_->start_time != kNever ? allocation_->start_time + timeout
+                                                            : kNever;
+  }
   [[nodiscard]] bool HasLastAllocationFailed() const { return has_last_allocation_failed_; }
   void ReturnSpace(std::uint64_t byte_count);
+  // Returns the files that the reservations do not need to the file system.
+  void RemoveUnneededSpareSegments();
   // Returns the largest reservation that would succeed.
   [[nodiscard]] std::uint64_t GetAvailableBytes();
 
@@ -97,6 +102,7 @@ class ResultLog {
     return IsSyncing() ? sync_start_time_ + timeout : kNever;
   }
   [[nodiscard]] Duration GetDiskBusyTime() const { return disk_.GetBusyTime(); }
+  [[nodiscard]] bool IsDiskBacklogged() const { return disk_.IsBacklogged(); }
   void CompleteSyncs(Time now);
   void StartRequestedSync(Time now);
 
@@ -136,7 +142,7 @@ class ResultLog {
     SegmentId id = 0;
     std::uint64_t size = 0;
     std::future<bool> is_allocated;
-    Time deadline{};  // Of kUntilTimeout.
+    Time start_time = kNever;  // Until the next CompleteSyncs.
   };
   struct Reclamation {
     std::vector<SegmentId> segments;  // That remain to be examined; the last one is next.
@@ -181,7 +187,6 @@ class ResultLog {
   // Returns a segment that is ready for its compaction, if there is one.
   [[nodiscard]] std::optional<SegmentId> ContinueReclamation(Reclamation& reclamation);
   [[nodiscard]] bool HasReclaimableBytes(SegmentId id) const;
-  void RemoveUnneededSpareSegments();
   void RemoveSpareSegment(std::size_t index);
   void RemoveSpareSegments();
   [[nodiscard]] bool BeginSegment(std::size_t record_size, AllocationWait wait);
