@@ -5,7 +5,9 @@ experts on its machines, sends its own tokens, and compares with the unmodified 
 """
 
 import copy
+import functools
 import multiprocessing
+import secrets
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -28,7 +30,9 @@ MAX_RELATIVE_ERROR = 2**-7
 class RoutedExperts(torch.nn.Module):
     """Replaces `DeepseekV3MoE.experts`, and serves the experts of `ranks` to all workers."""
 
-    def __init__(self, experts: torch.nn.Module, state_dir: Path, ranks: range) -> None:
+    def __init__(
+        self, experts: torch.nn.Module, state_dir: Path, launch_id: str, ranks: range
+    ) -> None:
         super().__init__()
         with hulmesh.connect(state_dir) as observer:
             slots = torch.tensor(observer.get_placement()[0]).view(MACHINE_COUNT, -1)
@@ -39,7 +43,13 @@ class RoutedExperts(torch.nn.Module):
             if expert >= 0
         }
         self.client = hulmesh.connect(
-            state_dir, ranks, world=range(MACHINE_COUNT), expert_fn=self.run_expert, tensors=True
+            state_dir,
+            ranks,
+            world=range(MACHINE_COUNT),
+            launch_id=launch_id,
+            expert_fn=self.run_expert,
+            model_id="seed-0",
+            tensors=True,
         )
 
     def run_expert(self, layer: int, expert: int, rows: torch.Tensor) -> torch.Tensor:
@@ -66,13 +76,13 @@ def create_block() -> DeepseekV3MoE:
 
 
 @torch.no_grad()
-def run_worker(state_dir: Path, worker: int) -> float:
+def run_worker(state_dir: Path, launch_id: str, worker: int) -> float:
     """Returns the relative error of the modified block on this worker's tokens."""
     torch.set_num_threads(1)
     original = create_block()
     modified = copy.deepcopy(original)
     ranks = range(worker, MACHINE_COUNT, WORKER_COUNT)
-    modified.experts = RoutedExperts(modified.experts, state_dir, ranks)
+    modified.experts = RoutedExperts(modified.experts, state_dir, launch_id, ranks)
 
     torch.manual_seed(1 + worker)
     x = torch.randn(1, TOKENS_PER_WORKER, CONFIG.hidden_size, dtype=torch.bfloat16)
@@ -93,9 +103,8 @@ def main() -> None:
         ) as cluster,
         ProcessPoolExecutor(WORKER_COUNT, multiprocessing.get_context("spawn")) as workers,
     ):
-        error = max(
-            workers.map(run_worker, [cluster.state_dir] * WORKER_COUNT, range(WORKER_COUNT))
-        )
+        run = functools.partial(run_worker, cluster.state_dir, secrets.token_hex(8))
+        error = max(workers.map(run, range(WORKER_COUNT)))
     print(f"{WORKER_COUNT * TOKENS_PER_WORKER} tokens; largest relative error {error:.4f}")
     if not error <= MAX_RELATIVE_ERROR:
         raise SystemExit(f"the error exceeds {MAX_RELATIVE_ERROR:.4f}")

@@ -27,7 +27,7 @@ SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 def serve_plane(state_directory: str, plane: int) -> None:
     ranks = range(plane * PLANE_SIZE, (plane + 1) * PLANE_SIZE)
     with hulmesh.connect(
-        state_directory, ranks, expert_fn=lambda layer, expert, rows: rows
+        state_directory, ranks, expert_fn=lambda layer, expert, rows: rows, model_id="model"
     ) as client:
         print("connected", flush=True)
         sys.stdin.read()

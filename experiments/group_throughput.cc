@@ -55,6 +55,7 @@ std::vector<double> RunGroup(const Options& options, const ClusterSettings& sett
                                    std::vector<int>(settings.machine_count / options.group_count)};
   std::iota(client_options.ranks.begin(), client_options.ranks.end(),
             group * client_options.ranks.size());
+  client_options.model_id = "identity";
   client_options.expert_function = [](const ExpertBatch& batch) {
     std::memcpy(batch.output.data(), batch.rows.data(), batch.rows.size());
   };

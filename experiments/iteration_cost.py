@@ -6,6 +6,7 @@ Run it with a build's `python` directory in PYTHONPATH. Each of two processes ha
 
 import argparse
 import contextlib
+import itertools
 import multiprocessing
 import statistics
 import time
@@ -36,23 +37,34 @@ def measure_rank(state_dir: Path, rank: int, arguments: argparse.Namespace) -> d
         return experts[expert](rows.float()).bfloat16()
 
     def run_forward() -> torch.Tensor:
-        return client.exchange({rank: (x, ids, weights)})[rank].output
+        return client.exchange({rank: (x, ids, weights)}, label=0)[rank].output
 
     def run_training() -> None:
         run_forward().sum().backward()
 
+    indexes = itertools.count()
+
     def time_case(function: Callable[[], object], has_scope: bool = False) -> float:
         durations = []
-        for index in range(arguments.repeats + 2):
+        for index in itertools.islice(indexes, arguments.repeats + 2):
             start_time = time.perf_counter()
             with client.run_iteration(index) if has_scope else contextlib.nullcontext():
                 function()
             durations.append(time.perf_counter() - start_time)
         return round(1000 * statistics.median(durations[2:]), 1)
 
-    options = {"tensors": True} if arguments.released else {"trainable": True}
+    options = (
+        {"tensors": True}
+        if arguments.released
+        else {"trainable": True, "launch_id": "iteration_cost"}
+    )
     with hulmesh.connect(
-        state_dir, [rank], world=range(RANK_COUNT), expert_fn=run_expert, **options
+        state_dir,
+        [rank],
+        world=range(RANK_COUNT),
+        expert_fn=run_expert,
+        model_id="model",
+        **options,
     ) as client:
         times = {
             "empty_step": time_case(lambda: client.exchange({})),

@@ -39,7 +39,9 @@ def run_engine(
             time.sleep(CALL + EXPERT * len(experts))
         return rows
 
-    with hulmesh.connect(state_dir, [rank], batched_expert_fn=run_experts, durable=False) as client:
+    with hulmesh.connect(
+        state_dir, [rank], batched_expert_fn=run_experts, model_id="model", durable=False
+    ) as client:
         for token_count in token_counts:
             x, weights = np.zeros((token_count, 1024), np.uint16), np.ones((token_count, 8), "f")
             barrier.wait()

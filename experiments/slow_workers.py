@@ -55,7 +55,8 @@ def measure_case(name: str, seconds_per_row: list[float]) -> None:
             hulmesh.LocalCluster("2x2x2", expert_mode="client", link_rate="unlimited", **flags)
         )
         for machine in range(8):
-            stack.enter_context(cluster.connect([machine], expert_fn=partial(run_expert, machine)))
+            expert_fn = partial(run_expert, machine)
+            stack.enter_context(cluster.connect([machine], expert_fn=expert_fn, model_id="model"))
         client = stack.enter_context(cluster.connect(range(3)))
         before, _ = run_steps(client, 10, row_counts)
         row_seconds[:] = seconds_per_row

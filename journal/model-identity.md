@@ -45,6 +45,8 @@ Running the waiting call with the new id would also end the second cycle, but it
 
 ## Workers without an id
 
+This section describes version 0.5.0. Such a worker now [matches no other](launch-and-batch-identity.md), and no attachment is deferred.
+
 [K5](bugs/K5-workers-without-model-id.md) forbids a replacement beside the predecessor's peers. A restart of all workers must keep working, and there the log shows the same thing for a while:
 the old processes exit at different times, and after a restart of the cluster they stay attached until their nodes give up on them.
 

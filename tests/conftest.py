@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
+# The clients of a test, also those in its subprocesses, are one launch.
+os.environ["HULMESH_LAUNCH_ID"] = "test"
 
 
 @pytest.fixture(scope="session")

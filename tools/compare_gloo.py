@@ -159,7 +159,7 @@ class Layer(GlooLayer):
         )
 
     def run_two_calls(self, *batch: Tensor) -> Tensor:
-        handle = self._client.dispatch(self._map_batch(batch))
+        handle = self._client.dispatch(self._map_batch(batch), label=0)  # Constant weights.
         received = handle[self._rank]
         terms = self._experts.add_slots(received.x, received.topk_idx.long(), received.topk_weights)
         step = self._client.submit_combine({self._rank: terms}, handle)
@@ -222,6 +222,8 @@ def run_rank(rank: int, options: Any, hidden_size: int, store_path: str, state_d
         state_dir,
         [rank],
         world=range(RANK_COUNT),
+        launch_id=store_path,
+        model_id="compare_gloo",
         batched_expert_fn=experts.run_grouped,
         tensors=True,
     )

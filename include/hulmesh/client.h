@@ -25,6 +25,11 @@ class ClientStep;
 // more than an equal share. Measurements: journal/job-isolation.md.
 enum class Priority : std::uint8_t { kNormal, kHigh };
 
+// Returns the id of this process's launch, or an empty string. It is HULMESH_LAUNCH_ID, or else
+// torchrun's --rdzv-id. A torchrun on one host needs neither, and each of its restarts has a new
+// id.
+[[nodiscard]] std::string FindLaunchId();
+
 struct ClientOptions {
   // The machines, on this host, whose tokens the client submits and whose experts it serves. A
   // client without ranks can make every call except a step.
@@ -33,6 +38,9 @@ struct ClientOptions {
   // `group_name`, and make the same sequence of calls. If empty, the client is a group by itself.
   std::vector<int> world;
   std::string group_name;  // Distinguishes groups with the same `world`.
+  // Required if `world` has ranks of other clients: the same in all processes of one launch, and
+  // different in each launch. By default FindLaunchId(). Clients with different ids share no job.
+  std::string launch_id;
   // Serves the experts of `ranks`. Requires `--expert-mode client`.
   ExpertFunction expert_function;
   // Optional, for a worker. It is called before a new placement is used, and on connecting unless
@@ -50,8 +58,8 @@ struct ClientOptions {
   // In place of `expert_function`: gets the rows of all experts of a rank at once.
   GroupedExpertFunction grouped_expert_function;
   // Names the weights. Workers with different ids never serve one step, and a worker can be
-  // replaced by one with the same id without a failed step. A worker without an id that replaces
-  // another waits until that one's peers have left, and throws ClientRejected at `timeout`.
+  // replaced by one with the same id without a failed step. A client without an id matches no
+  // other, so several workers need one, as does a Dispatch with peers.
   std::string model_id;
   // For a caller that computes the hosts of the experts itself. While it is connected, the cluster
   // rejects every change of the placement.
@@ -83,6 +91,11 @@ enum class StepEvent : std::uint8_t {
   kCompleted,   // PendingStep::Wait does not block.
 };
 
+// For a wrapper that runs iterations, as Python's `run_iteration` does. An entry or a commit has no
+// tokens, has the iteration's index as its label, and pairs only with the same step of the other
+// ranks. It fails with FailureKind::kMismatch if the job has committed that index or a higher one.
+enum class StepRole : std::uint8_t { kOrdinary, kIterationEntry, kIterationCommit };
+
 struct StepOptions {
   int layer = 0;
   std::optional<Timeout> timeout;  // From the call, including any wait for the window.
@@ -91,15 +104,19 @@ struct StepOptions {
   // threads, one call at a time, and must not throw, block or call the client.
   std::function<void(std::size_t received_row_count, std::size_t total_row_count)> on_progress;
   std::optional<Dtype> dtype;  // Of the rows. By default the cluster's `--dispatch-dtype`.
-  // The step fails with FailureKind::kMismatch unless all ranks pass the same label. The status
-  // does not report a step with the label 2^63 as stuck, however long it waits.
-  std::uint64_t label = 0;
+  // The step fails with FailureKind::kMismatch unless all ranks pass the same label; none counts as
+  // 0. A dispatch with peers needs one that names its batch. The status does not report a step with
+  // the label 2^63 as stuck, however long it waits.
+  std::optional<std::uint64_t> label;
   // Optional. Owns the memory of the batches, so that ~PendingStep need not wait. Any of the
   // client's threads may release it.
   std::shared_ptr<void> storage;
   // Called once per event, in order, with the restrictions of `on_progress`. It may run before the
   // submitting call returns. An event loop can write to an eventfd here.
   std::function<void(StepEvent event)> on_event;
+  StepRole role = StepRole::kOrdinary;
+  // A kIterationCommit with fewer ranks fails with FailureKind::kRejected, for all of them.
+  std::uint16_t min_rank_count = 0;
 };
 
 // A submitted step. Thread-safe. A moved-from object can only be assigned to or destroyed.
@@ -218,11 +235,15 @@ class Client {
   // the next call pairs with the other ranks' next call after their Synchronize, however many each
   // had submitted.
   std::vector<int> Synchronize(std::optional<Timeout> timeout = {});
+  // Returns the ranks that the latest acknowledged StepRole::kIterationEntry, or any acknowledged
+  // step after it, has lost.
+  [[nodiscard]] std::vector<int> GetIterationLostRanks() const;
 
   // The first half of a step in which the caller runs the experts between two calls. Returns when
   // all tokens have arrived. Requires `--expert-mode client`, and that the group includes the hosts
-  // of the chosen experts. The timeout of `options` ends here; the rest, and the memory of
-  // `batches`, apply until the step has its outputs.
+  // of the chosen experts. With peers, it requires ClientOptions::model_id and StepOptions::label.
+  // The timeout of `options` ends here; the rest, and the memory of `batches`, apply until the step
+  // has its outputs.
   [[nodiscard]] DispatchHandle Dispatch(std::span<const TokenBatch> batches,
                                         const StepOptions& options = {});
   // Starts a Dispatch and returns at once.

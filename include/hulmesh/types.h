@@ -215,19 +215,27 @@ struct ExpertTerms {
 class StepFailed : public Error {
  public:
   StepFailed(const std::string& message, std::uint64_t step,
-             FailureKind kind = FailureKind::kUnknown, std::uint64_t minimum_label = 0)
-      : Error(message), step_(step), kind_(kind), minimum_label_(minimum_label) {}
+             FailureKind kind = FailureKind::kUnknown, std::uint64_t minimum_label = 0,
+             std::uint64_t next_iteration = 0)
+      : Error(message),
+        step_(step),
+        kind_(kind),
+        minimum_label_(minimum_label),
+        next_iteration_(next_iteration) {}
   // Returns kNoStep if the step gets its number only after an earlier dispatch is combined.
   [[nodiscard]] std::uint64_t GetStep() const { return step_; }
   [[nodiscard]] FailureKind GetKind() const { return kind_; }
   // For kMismatch: the lowest StepOptions::label among the calls that were compared. For kTimeout
   // and kRejected: that of one of the step's calls, or 0 if unknown.
   [[nodiscard]] std::uint64_t GetMinimumLabel() const { return minimum_label_; }
+  // The job runs no iteration with a lower index. It is 0 unless such an index has failed the step.
+  [[nodiscard]] std::uint64_t GetNextIteration() const { return next_iteration_; }
 
  private:
   std::uint64_t step_;
   FailureKind kind_;
   std::uint64_t minimum_label_;
+  std::uint64_t next_iteration_;
 };
 
 // The timeout expired before the step was acknowledged. It may still commit, or may have committed;

@@ -16,7 +16,7 @@ Early outputs counted as a known outcome, which exempts later queries from marki
 
 ## Fix
 
-`run_iteration` ([iterations](../iterations.md)) needs no handler to run: the interrupted rank's next entry step cannot pair with the others' calls of the old iteration. Outside a scope, Ctrl-C counts as an exception of the caller's own code, and needs `reject_step`.
+`run_iteration` ([iterations](../iterations.md)) needs no handler to run: the interrupted rank's next entry step cannot pair with the others' calls of the old iteration. Outside a scope, a restarted pass can still pair with the peers' next one, but no value changes: a one-call step's rows do not depend on the peers' batch, and a two-call step [must name its batch](../launch-and-batch-identity.md), so it fails with `MISMATCH`.
 
 ## In version 0.4.0
 
@@ -32,3 +32,4 @@ the Python package records it (JB66). No handler covers the first and last instr
 
 `test_interrupt_outside_of_all_handlers_fails_the_iteration` in `tests/client/test_python_iterations.py`.
 `test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails` and `test_early_outputs_do_not_resolve_a_later_timeout_of_a_query` in `tests/client/test_python_restarts.py`.
+`test_dispatch_with_peers_pairs_only_with_the_batch_that_it_names` in `tests/client/test_python_model_identity.py`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+import weakref
 
 from hulmesh._job import Job
 from hulmesh.errors import (
@@ -15,9 +16,6 @@ from hulmesh.errors import (
 )
 
 INDEX_LIMIT = 2**60
-# An entry step subtracts its index, so the `minimum_label` of a mismatch shows the highest index.
-_ENTRY_LABEL = 2**63 + INDEX_LIMIT
-_COMMIT_LABEL = 2**63
 
 _STEP_ERRORS = (StepFailed, OutcomeUnknown, RankLost, TokensRefused)
 # An entry step fails with these if another rank has not yet left an earlier attempt.
@@ -32,8 +30,7 @@ _RETRIED_REASONS = (
 class Iteration:
     """The context manager of `Client.run_iteration`.
 
-    Entry and commit steps have labels that no other call has, so each pairs only with its
-    counterpart. The client keeps no state, so a scope that skips `__exit__` affects no later one.
+    An entry or a commit step pairs only with its counterpart, and the job records each commit.
     Without `allow_new_losses`, `allow_lost_ranks` covers only the ranks that the entry step lost.
     """
 
@@ -46,16 +43,39 @@ class Iteration:
         allow_new_losses: bool = True,
     ) -> None:
         self._job = job
-        self._index = self._next_index = index
+        self._index = index
         self._allow_lost_ranks = allow_lost_ranks
         self._allow_new_losses = allow_new_losses
         self._required_ranks: set[int] = set()
         self._timeout = timeout
 
     def __enter__(self) -> None:
+        self.wait_for_ranks()
+        self._job._iteration_state.open_scope = weakref.ref(self)
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        self._job._iteration_state.open_scope = None
+        if error is not None:
+            return self._abort(error)
         try:
             self._job.synchronize(timeout=self._timeout)
-            self._check_lost_ranks(lost_ranks := self._take_entry_step())
+            self._check_lost_ranks(self._job._native.get_iteration_lost_ranks())
+        except BaseException as step_error:
+            self._abort(step_error)
+            raise
+        try:
+            self._check_step_ranks(self._take_commit_step())
+        except (StepFailed, RankLost) as commit_error:
+            self._discard_errors()
+            raise self._make_error(commit_error) from commit_error
+        self._job._iteration_state.committed_index = self._index
+
+    def wait_for_ranks(self) -> None:
+        """Takes only the entry step, after which the ranks' calls pair. The index stays unused."""
+        self._job._iteration_state.open_scope = None
+        try:
+            self._job.synchronize(timeout=self._timeout)
+            self._check_step_ranks(lost_ranks := self._take_entry_step())
             if not self._allow_new_losses:
                 self._required_ranks = self._job._world.difference(lost_ranks)
             self._job._backward_state.may_have_stale_experts = False
@@ -63,51 +83,46 @@ class Iteration:
             self._discard_errors()
             raise self._make_error(error) from error
 
-    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
-        if error is not None:
-            return self._abort(error)
-        try:
-            self._check_lost_ranks(self._job.synchronize(timeout=self._timeout))
-        except BaseException as step_error:
-            self._abort(step_error)
-            raise
-        try:
-            self._check_lost_ranks(self._take_commit_step())
-        except (StepFailed, RankLost) as commit_error:
-            self._discard_errors()
-            raise self._make_error(commit_error) from commit_error
+    def _take_step(self, is_commit: bool) -> list[int]:
+        # The job must not record a commit that its ranks would then reject.
+        required_ranks = self._required_ranks if self._allow_lost_ranks else self._job._world
+        rank_count = len(required_ranks) if is_commit else 0
+        take_step = self._job._native.take_iteration_step
+        return take_step(is_commit, self._index, rank_count, self._timeout).lost_ranks
 
     def _take_entry_step(self) -> list[int]:
         """Returns the lost ranks once all others have passed this index."""
-        label = _ENTRY_LABEL - self._index
         # The failure of an earlier attempt arrives at once, and this step's own timeout later.
         retry_deadline = time.monotonic() + self._timeout / 2
         while True:
             try:
-                return self._job._take_empty_step(label, self._timeout)
+                return self._take_step(is_commit=False)
             except StepFailed as failure:
-                is_mismatch = failure.reason == FailureReason.MISMATCH
-                if is_mismatch and _COMMIT_LABEL < failure.minimum_label < label:
-                    self._next_index = _ENTRY_LABEL - failure.minimum_label
-                    raise
-                if failure.reason not in _RETRIED_REASONS or time.monotonic() >= retry_deadline:
+                if (
+                    failure.next_iteration > self._index
+                    or failure.reason not in _RETRIED_REASONS
+                    or time.monotonic() >= retry_deadline
+                ):
                     raise
             self._discard_errors()
 
     def _take_commit_step(self) -> list[int]:
         """Returns the lost ranks. Raises OutcomeUnknown if a second timeout yields no outcome."""
         try:
-            return self._job._take_empty_step(_COMMIT_LABEL, self._timeout)
+            return self._take_step(is_commit=True)
         except OutcomeUnknown as error:
             outcome = self._job.get_outcome(error, timeout=self._timeout)
         if not outcome.is_committed:
             raise StepFailed(outcome.failure_reason, outcome.step, outcome.reason or 0)
         return sorted(self._job._world.difference(outcome.ranks))
 
-    def _check_lost_ranks(self, lost_ranks: list[int]) -> None:
-        # A lost client still gets the outcome of its peers' step, whatever the label of its call.
+    def _check_step_ranks(self, lost_ranks: list[int]) -> None:
+        # A lost client still gets the outcome of its peers' step, whatever its own call was.
         if set(self._job.ranks) <= set(lost_ranks):
             raise RankLost(f"all ranks {self._job.ranks} of this client were lost")
+        self._check_lost_ranks(lost_ranks)
+
+    def _check_lost_ranks(self, lost_ranks: list[int]) -> None:
         if lost_ranks and not self._allow_lost_ranks:
             raise RankLost(f"ranks {lost_ranks} were lost, and allow_lost_ranks=False")
         if new_losses := self._required_ranks.intersection(lost_ranks):
@@ -131,6 +146,5 @@ class Iteration:
             self._job.synchronize(timeout=self._timeout)
 
     def _make_error(self, cause: Error) -> IterationFailed:
-        is_behind = self._next_index > self._index
-        reason = f"another rank has begun iteration {self._next_index}" if is_behind else cause
-        return IterationFailed(f"iteration {self._index} has failed: {reason}", self._next_index)
+        next_index = max(self._index, cause.next_iteration if isinstance(cause, StepFailed) else 0)
+        return IterationFailed(f"iteration {self._index} has failed: {cause}", next_index)

@@ -27,11 +27,25 @@ class BackwardState:
             method()
 
 
+@dataclass
+class IterationState:
+    """What the iterations of a client leave to its later calls."""
+
+    # The reference is weak, so that a scope ends also if an interrupt has skipped its `__exit__`.
+    open_scope: "weakref.ref[object] | None" = None
+    committed_index: int = -1  # The latest that this client has reported as committed.
+
+    def is_open(self) -> bool:
+        return self.open_scope is not None and self.open_scope() is not None
+
+
 class Job(Protocol):
     ranks: list[int]
     settings: _native.ClusterSettings
     _world: set[int]
+    _native: "_native.Client"
     _backward_state: BackwardState
+    _iteration_state: IterationState
 
     def dispatch(self, batches: Batches, layer: int, *, label: int) -> DispatchHandle: ...
 

@@ -26,7 +26,7 @@ from hulmesh._devices import Device, copy_to_host, resolve_device
 from hulmesh._interpreter_exit import is_failure as is_failure
 from hulmesh._interpreter_exit import register_client, unregister_client
 from hulmesh._iterations import INDEX_LIMIT, Iteration
-from hulmesh._job import BackwardState
+from hulmesh._job import BackwardState, IterationState
 from hulmesh._placement import describe_replicas
 from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
 from hulmesh.errors import (
@@ -89,6 +89,7 @@ class Client:
         self._placement_pin: Client | None = None
         self._trained_placement: list[list[int]] | None = None
         self._backward_state = BackwardState()
+        self._iteration_state = IterationState()
         register_client(self, worker.is_serving())
 
     def __enter__(self) -> Self:
@@ -124,7 +125,7 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
-        label: int = 0,
+        label: int | None = None,
     ) -> StepResult:
         """Sends each token to its experts and returns the weighted sums of their outputs.
 
@@ -133,7 +134,8 @@ class Client:
         Results are tensors if `x` is one or is on a GPU, and are on its device. The step fails
         unless all ranks pass the same `layer` and `label`. Raises StepFailed, OutcomeUnknown, or,
         unless `allow_refused`, TokensRefused. InvalidArgument also fails the step for the group's
-        other clients. With `trainable=True`, the experts run on the calling thread.
+        other clients. With `trainable=True`, the experts run on the calling thread, and the rules
+        of `dispatch` apply.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label)
         try:
@@ -155,7 +157,7 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
-        label: int = 0,
+        label: int | None = None,
         copy: bool = True,
     ) -> PendingStep:
         """Starts an `exchange` and returns at once. A step beyond the window waits its turn.
@@ -197,12 +199,13 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
-        label: int = 0,
+        label: int | None = None,
     ) -> DispatchHandle:
         """Sends the tokens, and returns those that arrived for the experts of this client's ranks.
 
         The arguments are those of `exchange`. Needs `--expert-mode client` and a group that
-        includes the hosts of the chosen experts.
+        includes the hosts of the chosen experts. With peers, it needs a `model_id`, and either an
+        enclosing `run_iteration` or a `label` that names the batch, such as its index.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, is_exchange=False)
         try:
@@ -246,11 +249,12 @@ class Client:
     ) -> contextlib.AbstractContextManager[None]:
         """Returns a context manager whose block commits on all ranks of the job, or on none.
 
-        Entering waits until all ranks have passed the same `index`, which must not decrease. A rank
-        that is behind raises IterationFailed. Leaving waits until all steps are acknowledged and
-        all blocks have ended without an exception. Otherwise each rank raises: IterationFailed in
-        place of a step's error, and any other exception unchanged. OutcomeUnknown means that the
-        commit's outcome is unknown. `timeout` applies to each of the two steps.
+        Entering waits until all ranks have passed the same `index`, which must exceed the latest
+        committed one. A rank that is behind raises IterationFailed. Leaving waits until all steps
+        are acknowledged and all blocks have ended without an exception. Otherwise each rank raises:
+        IterationFailed in place of a step's error, and any other exception unchanged.
+        OutcomeUnknown means that the commit's outcome is unknown. `timeout` applies to each of the
+        two steps.
 
         A lost rank fails the iteration. With `allow_lost_ranks` on all ranks, it fails only for a
         client that has lost all of its ranks.
@@ -260,6 +264,12 @@ class Client:
         seconds = convert_seconds(self._timeout if timeout is None else timeout)
         index = convert_integer(index, "index", 0, INDEX_LIMIT)
         validate_flag(allow_lost_ranks, "allow_lost_ranks")
+        # IterationFailed would make a loop that skips failed batches skip all that follow.
+        if index <= (committed_index := self._iteration_state.committed_index):
+            raise InvalidArgument(
+                f"index={index} is not above {committed_index}, which this client has committed; "
+                "count the iterations of a job continuously, also across epochs"
+            )
         return Iteration(self, index, allow_lost_ranks, seconds)
 
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
@@ -398,7 +408,7 @@ class Client:
         layer: int,
         allow_refused: bool,
         timeout: float | None,
-        label: int,
+        label: int | None,
         is_exchange: bool = True,
         copy: bool = False,
     ) -> _Call:
@@ -406,7 +416,7 @@ class Client:
         seconds, checked_label = None, 0
         try:
             seconds = convert_timeout(timeout)
-            checked_label = convert_unsigned(label, "label")
+            checked_label = 0 if label is None else convert_unsigned(label, "label")
             layer = convert_integer(layer, "layer")
             validate_flag(allow_refused, "allow_refused")
             validate_flag(copy, "copy")
@@ -416,7 +426,9 @@ class Client:
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
-        options = (layer, seconds, bool(allow_refused), converted.dtype, checked_label)
+        names_batch = label is not None or self._iteration_state.is_open()
+        batch_label = checked_label if names_batch else None
+        options = (layer, seconds, bool(allow_refused), converted.dtype, batch_label)
         device = next(filter(None, converted.devices.values()), self._worker.device)
         # An omitted rank gets its results where the others do.
         devices = None if device is None else dict.fromkeys(self.ranks, device) | converted.devices
@@ -520,6 +532,7 @@ def connect(
     *,
     world: Iterable[int] | None = None,
     group_name: str = "",
+    launch_id: str | None = None,
     expert_fn: ExpertFunction | None = None,
     batched_expert_fn: BatchedExpertFunction | None = None,
     model_id: str | None = None,
@@ -546,13 +559,17 @@ def connect(
             without ranks can make every call except a step.
         world: The ranks of all clients that take each step together. They pass the same `world`
             and `group_name` and make the same sequence of calls. By default, `ranks`.
+        launch_id: Required with peers: the same in all processes of one launch, and different in
+            each launch. Clients with different ids share no job. By default HULMESH_LAUNCH_ID, or
+            else torchrun's `--rdzv-id`; a torchrun on one host needs neither.
         expert_fn: `expert_fn(layer, expert, rows)` returns the unweighted BF16 outputs of `rows`.
             It runs on background threads, at most `expert_concurrency` calls at a time. Needs
             `--expert-mode client`.
         batched_expert_fn: In place of `expert_fn`, `batched_expert_fn(layer, experts, row_counts,
             rows)` gets the rows of a rank's `experts` at once, grouped in that order.
         model_id: Names the weights. Workers with different ids never serve one step, and one with
-            the same id replaces another without a failed step.
+            the same id replaces another without a failed step. A client without an id matches no
+            other, so several workers need one, as do peers that dispatch or are trainable.
         placement_fn: `placement_fn(rank, experts)` prepares `rank` for the experts (one list, or
             one per layer) of a new placement. An exception prevents the placement.
         load_fn: `load_fn(rank, experts)` loads further experts (one list per layer) while serving
@@ -590,6 +607,7 @@ def connect(
     options.world = convert_ranks(() if world is None else world, "world", "world rank")
     for name, text in (
         ("group_name", group_name),
+        ("launch_id", "" if launch_id is None else launch_id),
         ("model_id", "" if model_id is None else model_id),
     ):
         if not isinstance(text, str):

@@ -47,16 +47,22 @@ class StepFailed(Error):
 
     `step` is None if the step has no number yet. For FailureReason.MISMATCH, `minimum_label` is the
     lowest label of the calls that were compared. For TIMEOUT and REJECTED, it is the label of one
-    of the step's calls, or 0 if that is unknown.
+    of the step's calls, or 0 if that is unknown. `next_iteration` is for `run_iteration`.
     """
 
     def __init__(
-        self, message: str, step: int | None, reason: int = 0, minimum_label: int = 0
+        self,
+        message: str,
+        step: int | None,
+        reason: int = 0,
+        minimum_label: int = 0,
+        next_iteration: int = 0,
     ) -> None:
-        super().__init__(message, step, reason, minimum_label)
+        super().__init__(message, step, reason, minimum_label, next_iteration)
         self.step = step
         self.reason = FailureReason(reason)
         self.minimum_label = minimum_label
+        self.next_iteration = next_iteration
 
 
 class OutcomeUnknown(Error):
@@ -71,7 +77,7 @@ class IterationFailed(Error):
     """This client has not committed the iteration. `__cause__` is the error of its step.
 
     `next_index` is the lowest index that the job can still run: that of the failed iteration, or a
-    higher one that another rank has begun.
+    higher one if another rank has begun that, or the job has committed the one before it.
     """
 
     def __init__(self, message: str, next_index: int) -> None:

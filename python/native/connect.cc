@@ -129,6 +129,7 @@ void BindConnect(py::module_& module) {
       .def_readwrite("ranks", &ClientOptions::ranks)
       .def_readwrite("world", &ClientOptions::world)
       .def_readwrite("group_name", &ClientOptions::group_name)
+      .def_readwrite("launch_id", &ClientOptions::launch_id)
       .def_readwrite("model_id", &ClientOptions::model_id)
       .def_readwrite("has_fixed_placement", &ClientOptions::has_fixed_placement)
       .def_readwrite("expert_concurrency", &ClientOptions::expert_concurrency)
@@ -149,6 +150,7 @@ void BindConnect(py::module_& module) {
         options.drop_experts = WrapWeightCallback(drop);
       });
   module.def("connect", Connect);
+  module.def("find_launch_id", [] { return DecodeText(FindLaunchId()); });
   module.def("stop_callbacks", RunningCallback::StopAll);
   pthread_atfork(nullptr, nullptr, RunningCallback::HandleFork);
 }

@@ -20,7 +20,8 @@ void TranslateException(std::exception_ptr exception) {
     if (exception) std::rethrow_exception(exception);
   } catch (const StepFailed& error) {
     SetPythonError("StepFailed", error, ConvertStep(error.GetStep()),
-                   static_cast<int>(error.GetKind()), error.GetMinimumLabel());
+                   static_cast<int>(error.GetKind()), error.GetMinimumLabel(),
+                   error.GetNextIteration());
   } catch (const OutcomeUnknown& error) {
     SetPythonError("OutcomeUnknown", error, ConvertTicket(error.GetTicket()));
   } catch (const TokensRefused& error) {

@@ -15,7 +15,8 @@ namespace {
 using BatchTuple =
     std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
 // layer, timeout, allow_refused, dtype, label
-using OptionsTuple = std::tuple<int, Seconds, bool, std::optional<std::string>, std::uint64_t>;
+using OptionsTuple =
+    std::tuple<int, Seconds, bool, std::optional<std::string>, std::optional<std::uint64_t>>;
 using TermsList = std::vector<std::pair<int, py::object>>;
 
 struct Pending {
@@ -257,6 +258,19 @@ void BindSteps(py::module_& module, ClientClass& client_class) {
       .def("submit", Submit)
       .def("dispatch", Dispatch)
       .def("submit_combine", SubmitCombine)
+      .def(
+          "take_iteration_step",
+          [](Client& client, bool is_commit, std::uint64_t index, std::uint16_t min_rank_count,
+             Seconds timeout) {
+            const StepRole role =
+                is_commit ? StepRole::kIterationCommit : StepRole::kIterationEntry;
+            return client.Exchange({}, {.timeout = ConvertTimeout(timeout),
+                                        .label = index,
+                                        .role = role,
+                                        .min_rank_count = min_rank_count});
+          },
+          ReleaseGil())
+      .def("get_iteration_lost_ranks", &Client::GetIterationLostRanks, ReleaseGil())
       .def("record_interrupt", &Client::RecordInterrupt, ReleaseGil())
       .def(
           "reject_step",

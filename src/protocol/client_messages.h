@@ -132,7 +132,6 @@ enum class AttachStatus : std::uint8_t {
   kJoining,   // All open calls are lost. RankStates tell the failure and the next index.
   kJobEnded,  // No other client has its ranks, so it attaches again, with job=0.
   kRejected,  // Final: the client was replaced, or contradicts the job or the cluster.
-  kDeferred,  // A first request that `error` forbids for now. The client goes on repeating it.
 };
 
 struct AttachReply {
@@ -200,6 +199,9 @@ struct ExpertState {
   HULMESH_FIELDS(is_failing)
 };
 
+// The label of an iteration's entry and commit is its index. Calls of different roles never pair.
+enum class CallRole : std::uint8_t { kOrdinary, kIterationEntry, kIterationCommit };
+
 // Opens this rank's part of a call; TokenRows follow. Indexes ascend on a connection, and a call is
 // never sent twice to a rank, not even after a reconnection. The node answers with a ResultRow per
 // token that is not padding, in any order, a Sealed per epoch, and at last the OutcomeNotice, which
@@ -235,10 +237,12 @@ struct Submit {
   // A non-durable call waits until its job has a start at this position or a later one.
   LogPosition min_start_position = 0;
   bool has_high_priority = false;
+  CallRole role = CallRole::kOrdinary;
+  std::uint16_t min_rank_count = 0;  // An iteration's commit fails with fewer ranks.
   HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
                  timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay,
                  unresolved_end_index, needs_join, open_call_count, min_start_position,
-                 has_high_priority)
+                 has_high_priority, role, min_rank_count)
 };
 
 // The next whole dispatch rows of a submission, in token order.

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "protocol/outcome.h"
 
@@ -11,6 +12,14 @@ namespace hulmesh {
 
 // ClientDescription::expert_slot_count of a worker with a placement callback and no load callback.
 inline constexpr std::uint16_t kCallbackSlotCount = UINT16_MAX;
+
+// Begins the model key of a client without a model id.
+inline constexpr std::string_view kUnnamedModelPrefix = "unnamed model of client ";
+
+// Also true for the empty key of a job that has started before any worker.
+[[nodiscard]] inline bool IsUnnamedModel(std::string_view model_key) {
+  return model_key.empty() || model_key.starts_with(kUnnamedModelPrefix);
+}
 
 // What a client says about itself.
 struct ClientDescription {
@@ -32,6 +41,10 @@ struct ClientDescription {
   }
   // False for a client that accepts the results of any model.
   [[nodiscard]] bool HasModel() const { return serves_experts || !model_id.empty(); }
+  // Equal for clients with the same weights. Without a model id, no other client has that key.
+  [[nodiscard]] std::string GetModelKey() const {
+    return model_id.empty() ? std::string(kUnnamedModelPrefix) + std::to_string(id) : model_id;
+  }
 };
 
 // Starts a suspended job, and supersedes the group's previous one. That job's joiners that have
@@ -68,7 +81,7 @@ struct RanksLost {
 // Ends a suspension at the job's next call, and accepts the workers' present owners.
 struct JobStarted {
   JobId job = 0;
-  std::string model_id;
+  std::string model_id;  // As from ClientDescription::GetModelKey.
   HULMESH_FIELDS(job, model_id)
 };
 

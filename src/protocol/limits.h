@@ -18,10 +18,6 @@ static_assert(kMaxWindow >= kMaxLayerCount, "a window must be able to hold a who
 // A model's process has a job of its own, and another one while it fixes the placement.
 inline constexpr std::size_t kMaxJobCount = std::size_t{4} * kMaxMachineCount;
 
-// In ClientDescription::process, precedes ids of the form `name=value`, separated by spaces. Two
-// processes are of different launches if a name that both have has different values.
-inline constexpr std::string_view kLaunchMarker = " in launch ";
-
 // Of a failure's message, a model id and the description of a process.
 inline constexpr std::size_t kMaxTextBytes = 1024;
 // The clients that have the rank of one machine.

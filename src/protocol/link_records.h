@@ -45,7 +45,7 @@ enum class UnavailableReason : std::uint8_t {
   kStarting,      // The worker is about to reconnect or has not confirmed its first load.
   kFailed,        // The worker is paused, has exited, has raised or does not hold the expert.
   kOtherModel,    // The worker's model id is not the job's.
-  kOwnerChanged,  // The worker was replaced after the job's start.
+  kOwnerChanged,  // The same, for a worker without a model id that has come after the job's start.
   kPastBarrier,   // Two-call mode: the host's caller already has its tokens.
 };
 

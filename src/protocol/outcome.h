@@ -32,13 +32,16 @@ enum class FailureCode : std::uint8_t {
   kNoCapacity = 7,      // The step does not fit a node's memory or the disks.
   kTooFewMachines = 8,  // No second machine is left to store a copy.
   kAbandoned = 9,       // No live machine has the call.
+  // A rank's iteration is below another rank's, or has committed. Clients report it as kMismatch.
+  kOutdatedIteration = 10,
 };
 
 struct Failure {
   FailureCode code = FailureCode::kRejected;
   std::string message;
   // For kMismatch: the lowest Submit::label that the root saw. For kTimeout and kRejected: that of
-  // one of the step's calls, or 0 if unknown.
+  // one of the step's calls, or 0 if unknown. For kOutdatedIteration: the lowest iteration that
+  // the job can still run.
   std::uint64_t minimum_label = 0;
   HULMESH_FIELDS(code, message, minimum_label)
   bool operator==(const Failure&) const = default;

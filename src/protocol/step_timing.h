@@ -42,6 +42,7 @@ struct StepTiming {
   static constexpr std::uint8_t kHasLabel = 4;
   static constexpr std::uint8_t kHasJobStart = 8;  // A rank has held the call until the job ran.
   static constexpr std::uint8_t kIsTwoCall = 16;
+  static constexpr std::uint8_t kCommitsIteration = 32;  // `label` is the iteration's index.
 
   Microseconds total = 0;     // From the first rank's submission to the root's decision.
   Microseconds exchange = 0;  // From the rank's start until its tokens were finished.

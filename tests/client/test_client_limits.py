@@ -34,7 +34,7 @@ def exchange_zeros(client, token_count):
 
 
 def dispatch_no_tokens(client):
-    handle = client.dispatch({0: make_batch(client.settings, 0)})
+    handle = client.dispatch({0: make_batch(client.settings, 0)}, label=0)
     client.combine({0: handle[0].x}, handle)
 
 
@@ -72,14 +72,14 @@ def test_received_tokens_that_fit_no_memory_cost_one_step(token_count):
     """The smaller batch fits as it arrives, but not a second time in the order of its sources."""
     with (
         start_small_cluster("2x1x1", **FLAGS) as cluster,
-        ClientProcess(cluster, [0], world=[0, 1], timeout=300) as receiver,
-        cluster.connect([1], world=[0, 1], timeout=300) as sender,
+        ClientProcess(cluster, [0], world=[0, 1], model_id="model", timeout=300) as receiver,
+        cluster.connect([1], world=[0, 1], model_id="model", timeout=300) as sender,
     ):
 
         def send_tokens(count):
             receiver.start_call(dispatch_no_tokens)
             handle = sender.dispatch(
-                {1: make_batch_for_machine_0(sender, count)}, allow_refused=True
+                {1: make_batch_for_machine_0(sender, count)}, allow_refused=True, label=0
             )
             return sender.combine({1: handle[1].x}, handle)
 

@@ -19,36 +19,39 @@ WORLD = [0, 1]
 
 @pytest.fixture
 def options(request):
-    return {"world": WORLD, "group_name": request.node.name}
+    return {"world": WORLD, "group_name": request.node.name, "model_id": "model"}
 
 
 def dispatch_on_all(clients):
     with ThreadPoolExecutor(len(clients)) as pool:
         return list(
             pool.map(
-                lambda each: each.dispatch(make_batches(each, 20), allow_refused=True), clients
+                lambda each: each.dispatch(make_batches(each, 20), allow_refused=True, label=0),
+                clients,
             )
         )
 
 
 def take_empty_step(client):
-    return client.combine({}, client.dispatch({})).step
+    return client.combine({}, client.dispatch({}, label=0)).step
 
 
 def hold_dispatch(client):
-    client.held_handle = client.dispatch(make_batches(client, 20))
+    client.held_handle = client.dispatch(make_batches(client, 20), label=0)
 
 
 def test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle(cluster, options):
     with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
         peer.start_call(hold_dispatch)
-        handle = client.dispatch(make_batches(client, 20))
+        handle = client.dispatch(make_batches(client, 20), label=0)
         peer.wait_for_call()
         peer.pause()
         handle.cancel()
         for _ in range(5):
             with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
-                assert combine_slot_terms(client, client.dispatch({}, timeout=3)).lost_ranks == [1]
+                assert combine_slot_terms(
+                    client, client.dispatch({}, timeout=3, label=0)
+                ).lost_ranks == [1]
                 return
         pytest.fail("the job has not resumed")
 
@@ -65,12 +68,12 @@ def test_polls_fail_the_step_of_a_paused_peer(cluster, options, poll_timeout):
         peer.start_call(take_empty_step)
         assert take_empty_step(client) == peer.wait_for_call()
         peer.start_call(hold_dispatch)
-        client.dispatch(make_batches(client, 20), timeout=4).cancel()
+        client.dispatch(make_batches(client, 20), timeout=4, label=0).cancel()
         peer.wait_for_call()
         peer.pause()
         with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have not called combine"):
             wait_until(try_synchronize)
-        assert client.combine({}, client.dispatch({})).lost_ranks == [1]
+        assert client.combine({}, client.dispatch({}, label=0)).lost_ranks == [1]
 
 
 def poll_synchronize(client):
@@ -81,8 +84,10 @@ def poll_synchronize(client):
 def assert_slow_peer_commits(cluster, options, wait_behind_dropped_handle):
     with cluster.connect([0], **options) as client, cluster.connect([1], **options) as peer:
         with ThreadPoolExecutor(1) as pool:
-            peer_dispatch = pool.submit(peer.dispatch, make_batches(peer, 20), allow_refused=True)
-            client.dispatch(make_batches(client, 20), timeout=4).cancel()
+            peer_dispatch = pool.submit(
+                peer.dispatch, make_batches(peer, 20), allow_refused=True, label=0
+            )
+            client.dispatch(make_batches(client, 20), timeout=4, label=0).cancel()
         wait_behind_dropped_handle(client)
         time.sleep(5)
         assert combine_slot_terms(peer, peer_dispatch.result()).lost_ranks == []
@@ -156,10 +161,10 @@ def test_close_with_a_dropped_handle_fails_no_step(cluster, options):
 def test_get_outcome_discards_the_earlier_handle_of_its_thread(cluster, options):
     with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
         peer.start_call(hold_dispatch)
-        handle = client.dispatch(make_batches(client, 20))
+        handle = client.dispatch(make_batches(client, 20), label=0)
         peer.wait_for_call()
         with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
-            client.dispatch({}, timeout=0.1)
+            client.dispatch({}, timeout=0.1, label=0)
         peer.start_call("synchronize")
         assert not client.get_outcome(unknown.value, timeout=20).is_committed
         with pytest.raises(hulmesh.InvalidArgument, match="discarded"):

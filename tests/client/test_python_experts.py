@@ -99,7 +99,9 @@ def test_failing_expert_refuses_its_tokens_and_reaches_the_worker(
 
 
 def serve_until_first_request(state_dir, rank, is_connected):
-    client = hulmesh.connect(state_dir, [rank], expert_fn=lambda *arguments: os._exit(1))
+    client = hulmesh.connect(
+        state_dir, [rank], model_id="model", expert_fn=lambda *arguments: os._exit(1)
+    )
     is_connected.set()
     client.serve()
 
@@ -189,15 +191,15 @@ def test_combine_accepts_one_term_per_row(cluster):
 
 def test_two_clients_dispatch_to_each_other_and_survive_a_rejection(cluster):
     def run_steps(ranks):
-        with cluster.connect(ranks, world=range(8)) as client:
+        with cluster.connect(ranks, world=range(8), model_id="model") as client:
             batches = make_batches(client, 25)
             with pytest.raises(
                 hulmesh.InvalidArgument if 0 in ranks else hulmesh.StepFailed,
                 match="rank 0: expected a tuple",
             ):
-                client.dispatch({0: None} if 0 in ranks else batches)
+                client.dispatch({0: None} if 0 in ranks else batches, label=0)
             for tokens in (batches, {}):
-                result = combine_slot_terms(client, client.dispatch(tokens))
+                result = combine_slot_terms(client, client.dispatch(tokens, label=0))
                 assert_results_equal(result, tokens, expert_fn=run_scaling_expert)
 
     with ThreadPoolExecutor(2) as pool:

@@ -1,6 +1,7 @@
 """An iteration commits on all ranks or on none, and only calls of equal indexes pair."""
 
 import contextlib
+import functools
 import pickle
 import random
 import sys
@@ -11,6 +12,7 @@ from unittest import mock
 import pytest
 
 import hulmesh
+from client_process import ClientProcess
 from hulmesh import FailureReason
 from python_support import (
     assert_results_equal,
@@ -18,6 +20,7 @@ from python_support import (
     make_batches,
     start_small_cluster,
     wait_for_member_count,
+    wait_until,
 )
 
 cluster = define_cluster_fixture("module", torus="2x2x1")
@@ -110,7 +113,7 @@ def test_ranks_that_are_behind_learn_the_highest_index(clients):  # CN63
                 return commit_iteration(client, index), index
             except hulmesh.IterationFailed as error:
                 assert error.next_index > index
-                assert f"has begun iteration {error.next_index}" in str(error)
+                assert f"enters iteration {error.next_index}" in str(error)
                 index = error.next_index
 
     results = run_ranks(clients, run_rank)
@@ -171,7 +174,9 @@ def test_interrupt_outside_of_all_handlers_fails_the_iteration(clients, location
 
 def test_open_dispatch_of_a_failed_block_does_not_delay_the_other_ranks():
     with hulmesh.LocalCluster("2x1x1", experts=2, top_k=1, hidden=64, expert_mode="client") as own:
-        pair = [own.connect([rank], world=[0, 1], timeout=3600) for rank in (0, 1)]
+        pair = [
+            own.connect([rank], world=[0, 1], timeout=3600, model_id="model") for rank in (0, 1)
+        ]
 
         def run_rank(rank, client):
             expected = MemoryError if rank == 0 else hulmesh.IterationFailed
@@ -199,6 +204,16 @@ def test_lost_rank_fails_the_iteration_unless_it_is_allowed(clients):
     assert_iteration_commits(clients[:2], 0, allow_lost_ranks=True)
 
 
+def test_ranks_that_disagree_on_lost_ranks_have_one_outcome(clients):  # JB525
+    def run_rank(rank, client):
+        with pytest.raises(hulmesh.Error), client.run_iteration(0, allow_lost_ranks=rank == 0):
+            if rank == 2:
+                client.close()
+
+    run_ranks(clients, run_rank)
+    assert_iteration_commits(clients[:2], 0, allow_lost_ranks=True)
+
+
 def test_lost_client_does_not_commit_with_the_other_ranks():  # CN130
     """The client of a dead machine gets the outcomes of its peers' steps through another one."""
     with start_small_cluster("2x2x1", allow_faults=True) as own:
@@ -212,6 +227,91 @@ def test_lost_client_does_not_commit_with_the_other_ranks():  # CN130
             own_clients[2].run_iteration(1, allow_lost_ranks=True),
         ):
             own_clients[2].exchange({})
+
+
+def try_iteration(client, index):
+    """Returns None if the iteration commits, and else its `next_index`."""
+    try:
+        commit_iteration(client, index, allow_lost_ranks=True, timeout=4)
+    except hulmesh.IterationFailed as error:
+        return error.next_index
+    return None
+
+
+@pytest.mark.parametrize("is_peer_restarted", [False, True])
+def test_returning_rank_does_not_commit_an_iteration_again(cluster, request, is_peer_restarted):
+    """JB402. The peer's successor starts a new job, which the returning rank enters."""
+
+    def repeat_iteration(try_index, index):
+        attempts = (try_index(index) for _ in range(20))
+        return next(each for each in attempts if each != index)
+
+    options = {"world": [0, 1], "group_name": request.node.name}
+    with ClientProcess(cluster, [1], **options) as paused:
+        with cluster.connect([0], **options) as peer:
+            paused.start_call(commit_iteration, 0)
+            assert commit_iteration(peer, 0) == paused.wait_for_call()
+            paused.pause()
+            assert repeat_iteration(functools.partial(try_iteration, peer), 1) is None
+        if is_peer_restarted:
+            cluster.connect([0], **options).close()
+        paused.resume()
+        assert repeat_iteration(functools.partial(paused.call, try_iteration), 1) == 2
+        assert repeat_iteration(functools.partial(paused.call, try_iteration), 2) is None
+
+
+def test_committed_index_is_rejected_until_all_clients_have_restarted(cluster):
+    for _ in range(2):
+        with (
+            cluster.connect([0], world=[0, 1]) as client,
+            cluster.connect([1], world=[0, 1]) as peer,
+        ):
+            assert_iteration_commits([client, peer], 3)
+            with pytest.raises(hulmesh.InvalidArgument, match="index=3 is not above 3"):
+                client.run_iteration(3)
+
+
+@pytest.mark.parametrize("label", [0, 2**63, 2**63 + 2**59, 2**64 - 1])
+def test_label_is_never_taken_for_an_iteration(clients, label):  # JB404
+    def run_rank(rank, client):
+        if rank > 0:
+            with pytest.raises(hulmesh.StepFailed):
+                client.exchange({}, label=label + 1 - rank if label else 0)
+            with contextlib.suppress(hulmesh.StepFailed):
+                client.synchronize()
+        return commit_iteration(client, 0)
+
+    assert len(set(run_ranks(clients, run_rank))) == 1
+
+
+@pytest.mark.parametrize("allow_lost_ranks", [False, True])
+def test_iteration_knows_the_ranks_that_its_steps_have_lost(allow_lost_ranks):  # JB403, JB418
+    """The two machines of one client restart in turn."""
+
+    def inject_next_fault():
+        kind, machine = next(faults)
+        own.inject_fault(kind, machine=machine)
+        expected = [machine] if kind == "kill" else []
+        wait_until(lambda: own.get_status()["jobs"][0]["lost_ranks"] == expected)
+
+    def run_rank(rank, client):
+        with contextlib.suppress(hulmesh.IterationFailed):
+            with client.run_iteration(0, allow_lost_ranks=allow_lost_ranks):
+                for machine in (3, 2):
+                    barrier.wait()
+                    assert machine in client.exchange({}).lost_ranks
+                    barrier.wait()
+                if not allow_lost_ranks:
+                    client.synchronize()
+            return True
+        return False
+
+    faults = iter([(kind, machine) for machine in (3, 2) for kind in ("kill", "restart")])
+    barrier = threading.Barrier(2, inject_next_fault, 120)
+    with start_small_cluster("2x2x1", allow_faults=True) as own:
+        pair = [own.connect(ranks, world=range(4)) for ranks in ([0, 1], [2, 3])]
+        assert run_ranks(pair, run_rank) == [allow_lost_ranks] * 2
+        assert_iteration_commits(pair, 1)
 
 
 def test_restarted_process_learns_the_index_of_its_job(cluster):
@@ -271,18 +371,24 @@ def test_rank_with_an_old_model_learns_the_index_of_its_job(is_restarted, model_
 
 @pytest.mark.parametrize("is_rejected", [False, True])
 def test_commit_that_outlasts_its_timeout_has_the_outcome_of_the_other_ranks(clients, is_rejected):
-    native = clients[0]._native
+    native, tickets = clients[0]._native, []
 
-    def submit_and_time_out(batches, options):
-        raise hulmesh.OutcomeUnknown(
-            "timeout", native.submit(batches, options, True).get_ticket(60)
-        )
+    def take_step_and_time_out(*arguments):
+        with contextlib.suppress(hulmesh.StepFailed):
+            native.take_iteration_step(*arguments)
+        job, index, client = tickets[0]
+        raise hulmesh.OutcomeUnknown("timeout", (job, index + 1, client))
 
     def run_rank(rank, client):
         with contextlib.suppress(hulmesh.IterationFailed, MemoryError):
             with client.run_iteration(0):
+                ticket = client.submit({}).ticket
+                client.synchronize()
                 if rank == 0:
-                    client._native = mock.Mock(wraps=native, exchange=submit_and_time_out)
+                    tickets.append(ticket)
+                    client._native = mock.Mock(
+                        wraps=native, take_iteration_step=take_step_and_time_out
+                    )
                 if rank == 1 and is_rejected:
                     raise MemoryError
             return True

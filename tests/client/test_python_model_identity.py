@@ -25,7 +25,7 @@ def test_two_call_step_commits_only_if_its_ranks_have_one_model(other_model_id):
         with cluster.connect([rank], world=[0, 1], model_id=model_id) as client:
             batches = make_batches(client, 8)
             try:
-                result = combine_slot_terms(client, client.dispatch(batches))
+                result = combine_slot_terms(client, client.dispatch(batches, label=0))
             except hulmesh.StepFailed as error:
                 return error.reason
             assert_results_equal(result, batches, expert_fn=run_scaling_expert)
@@ -40,18 +40,58 @@ def test_two_call_step_commits_only_if_its_ranks_have_one_model(other_model_id):
     assert reasons == [expected, expected]
 
 
-def test_workers_without_model_id_give_the_sum_of_their_functions():
-    def run_model_expert(layer, expert, rows):
-        return (run_scaling_expert, run_negating_expert)[expert](layer, expert, rows)
+@pytest.mark.parametrize("model_ids", [("v1", None), (None, None)])
+def test_dispatch_with_peers_needs_a_model_id(model_ids):  # JB401
+    def run_rank(rank, model_id):
+        with cluster.connect([rank], world=[0, 1], model_id=model_id, timeout=3600) as client:
+            expected = hulmesh.StepFailed if model_id else hulmesh.InvalidArgument
+            with pytest.raises(expected, match="with the same model_id"):
+                client.dispatch(make_batches(client, 8), label=0)
 
-    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1]]}
     with (
-        start_small_cluster("2x1x1", **flags) as cluster,
-        cluster.connect([0], expert_fn=run_scaling_expert) as client,
-        cluster.connect([1], expert_fn=run_negating_expert),
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        ThreadPoolExecutor() as executor,
     ):
-        batches = make_batches(client, 8)
-        assert_results_equal(client.exchange(batches), batches, expert_fn=run_model_expert)
+        list(executor.map(run_rank, [0, 1], model_ids))
+
+
+@pytest.mark.parametrize("peer_label", [None, 2])
+def test_dispatch_with_peers_pairs_only_with_the_batch_that_it_names(peer_label):  # CN63
+    def run_rank(rank, label):
+        with cluster.connect([rank], world=[0, 1], model_id="v1", timeout=3600) as client:
+            batches = make_batches(client, 8)
+            with client.run_iteration(0):
+                combine_slot_terms(client, client.dispatch(batches))
+            with pytest.raises(
+                hulmesh.InvalidArgument if label is None else hulmesh.StepFailed,
+                match="pass the batch's index as label" if peer_label is None else "label=2",
+            ):
+                client.dispatch(batches, label=label)
+            result = combine_slot_terms(client, client.dispatch(batches, label=3))
+            assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
+        list(executor.map(run_rank, [0, 1], [1, peer_label]))
+
+
+@pytest.mark.parametrize("other_model_id", [None, "v1"])
+@pytest.mark.parametrize("durable", [True, False])
+def test_worker_without_model_id_serves_no_sum_with_another(durable, other_model_id):  # K5
+    with (
+        start_two_expert_cluster() as cluster,
+        cluster.connect([1], expert_fn=run_negating_expert, model_id=other_model_id),
+        cluster.connect(
+            [0], expert_fn=run_scaling_expert, model_id=None, durable=durable
+        ) as worker,
+        cluster.connect([2], durable=durable) as client,
+    ):
+        for caller in (worker, client) * 2:
+            with pytest.raises(hulmesh.StepFailed, match="pass the same model_id") as error:
+                caller.exchange(make_batches(caller, 8))
+            assert error.value.reason == hulmesh.FailureReason.MODEL_MISMATCH
 
 
 @pytest.mark.parametrize("has_outputs_before_cut", [True, False])
@@ -127,57 +167,16 @@ def start_two_expert_cluster():
     return start_small_cluster("3x1x1", allow_faults=True, **flags)
 
 
-def test_rolling_upgrade_without_model_id_commits_no_step_of_two_models():
-    with (
-        start_two_expert_cluster() as cluster,
-        cluster.connect([0], expert_fn=run_scaling_expert) as client,
-    ):
+def test_replacement_of_the_only_worker_without_model_id_fails_one_step():
+    with start_two_expert_cluster() as cluster, cluster.connect([2]) as client:
         batches = make_batches(client, 8)
-        with cluster.connect([1], expert_fn=run_scaling_expert):
-            client.exchange(batches)
-        # An overloaded cluster gives no answer within a short timeout.
-        for timeout in (1, 30):
-            with pytest.raises(hulmesh.Unavailable) as error:
-                cluster.connect([1], expert_fn=run_negating_expert, timeout=timeout)
-            if error.type is hulmesh.ClientRejected:
-                break
-        assert error.type is hulmesh.ClientRejected and error.match("pass the same model_id")
-        with pytest.raises(hulmesh.TokensRefused):
-            client.exchange(batches)
-
-
-def test_workers_without_model_id_restart_together_at_different_times():
-    with start_two_expert_cluster() as cluster, ThreadPoolExecutor() as executor:
-        old_workers = [cluster.connect([rank], expert_fn=run_scaling_expert) for rank in (0, 1)]
-        old_workers[0].close()
-        first = executor.submit(cluster.connect, [0], expert_fn=run_negating_expert)
-        with pytest.raises(TimeoutError):
-            first.result(0.5)
-        old_workers[1].close()
-        with first.result() as client, cluster.connect([1], expert_fn=run_negating_expert):
-            batches = make_batches(client, 8)
+        with cluster.connect([0, 1], expert_fn=run_scaling_expert, model_id=None):
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+        with cluster.connect([0, 1], expert_fn=run_negating_expert, model_id=None):
+            with pytest.raises(hulmesh.StepFailed) as error:
+                client.exchange(batches)
+            assert error.value.reason == hulmesh.FailureReason.OWNER_CHANGE
             assert_results_equal(client.exchange(batches), batches, expert_fn=run_negating_expert)
-
-
-@pytest.mark.parametrize("is_peer_replaced", [False, True])
-def test_worker_without_model_id_returns_unless_its_peer_was_replaced(is_peer_replaced):
-    with start_two_expert_cluster() as cluster, contextlib.ExitStack() as stack:
-        peer, survivor = (
-            stack.enter_context(cluster.connect([rank], expert_fn=run_scaling_expert))
-            for rank in (0, 1)
-        )
-        cluster.inject_fault("kill", machine=1)
-        wait_for_member_count(cluster, 2)
-        if is_peer_replaced:
-            peer.close()
-            stack.enter_context(cluster.connect([0], expert_fn=run_negating_expert))
-        cluster.inject_fault("restart", machine=1)
-        if is_peer_replaced:
-            with pytest.raises(hulmesh.ClientRejected, match="pass the same model_id"):
-                survivor.serve(60)
-        else:
-            batches = make_batches(survivor, 8)
-            assert_results_equal(survivor.exchange(batches), batches, expert_fn=run_scaling_expert)
 
 
 @pytest.mark.xfail(strict=False, reason="K7: a node forwards replies before it reads its eviction")

@@ -49,7 +49,7 @@ def test_ranks_of_a_job_change_their_model_without_a_barrier_or_a_failed_step():
             for model_id, step in steps:
                 assert_results_equal(step.result(), batches, expert_fn=_MODELS[model_id])
             worker.update("v1")
-            result = combine_slot_terms(client, client.dispatch(batches))
+            result = combine_slot_terms(client, client.dispatch(batches, label=0))
             assert_results_equal(result, batches, expert_fn=run_scaling_expert)
             return result.step
 

@@ -18,7 +18,7 @@ cluster = define_cluster_fixture("module", expert_mode="client")
 def test_signal_interrupts_a_waiting_call(cluster):
     script = """
 signal.signal(signal.SIGALRM, signal.default_int_handler)
-client = hulmesh.connect(sys.argv[1], [3], world=[3, 4], timeout=3600)
+client = hulmesh.connect(sys.argv[1], [3], world=[3, 4], timeout=3600, model_id="model")
 signal.setitimer(signal.ITIMER_REAL, 0.2)
 try:
     client.exchange({})
@@ -57,7 +57,9 @@ os.kill(os.getpid(), signal.SIGKILL)
         time.sleep(0.05)
 
 
-@pytest.mark.parametrize("call", ["client.serve()", "client.exchange({})", "client.dispatch({})"])
+@pytest.mark.parametrize(
+    "call", ["client.serve()", "client.exchange({})", "client.dispatch({}, label=0)"]
+)
 def test_exit_with_a_daemon_thread_in_a_call_is_normal(cluster, call):
     script = f"""
 import threading, time
@@ -96,7 +98,7 @@ def test_caught_refusal_frees_its_result_without_the_garbage_collector(cluster):
         "client.submit({}); client.close()",
         "client.submit({}); del client; wait_forever()",
         "client.submit({})",
-        "client.dispatch({})",
+        "client.dispatch({}, label=0)",
     ],
 )
 def test_interrupt_ends_a_process_whose_peer_is_absent(cluster, statements):
@@ -107,7 +109,8 @@ import time
 def wait_forever():
     while True:
         time.sleep(0.01)
-client = hulmesh.connect(sys.argv[1], [3], world=[3, 4], group_name=str(os.getpid()), timeout=3600)
+options = {{"group_name": str(os.getpid()), "model_id": "model"}}
+client = hulmesh.connect(sys.argv[1], [3], world=[3, 4], timeout=3600, **options)
 signal.setitimer(signal.ITIMER_REAL, 0.2)
 {statements}
 """

@@ -70,62 +70,6 @@ def test_unresolved_outcome_of_a_committed_step_fails_the_next_step(clients, cau
     assert_step_commits(client, peer)
 
 
-TORCHRUN_VARIABLES = {
-    "TORCHELASTIC_RUN_ID": "none",
-    "TORCHELASTIC_RESTART_COUNT": "0",
-    "TORCHELASTIC_ERROR_FILE": "/logs/none_a/attempt_0/0/error.json",
-    "MASTER_PORT": "29500",
-    "GROUP_RANK": "0",
-}
-
-
-@contextlib.contextmanager
-def connect_with_variables(cluster, monkeypatch, common_variables, second_variables):
-    with contextlib.ExitStack() as stack:
-        clients = []
-        for rank, variables in enumerate([common_variables, second_variables]):
-            for name, value in variables.items():
-                monkeypatch.setenv(name, value)
-            clients.append(stack.enter_context(cluster.connect([rank], world=WORLD)))
-        yield clients
-
-
-@pytest.mark.parametrize(
-    ("common_variables", "second_variables"),
-    [
-        ({"TORCHELASTIC_RUN_ID": "first"}, {"TORCHELASTIC_RUN_ID": "second"}),
-        (
-            TORCHRUN_VARIABLES | {"TORCHELASTIC_RUN_ID": "first"},
-            {"TORCHELASTIC_RESTART_COUNT": "1"},
-        ),
-        (TORCHRUN_VARIABLES, {"TORCHELASTIC_ERROR_FILE": "/logs/none_b/attempt_0/1/error.json"}),
-        (TORCHRUN_VARIABLES, {"MASTER_PORT": "29501", "GROUP_RANK": "1"}),
-        ({"SLURM_JOB_ID": "1"}, {"SLURM_JOB_ID": "2"}),
-        ({"SLURM_JOB_ID": "1"}, {"SLURM_RESTART_COUNT": "1"}),
-        ({"PMIX_NAMESPACE": "1"}, {"PMIX_NAMESPACE": "2"}),
-    ],
-)
-def test_rank_of_another_launch_joins_although_it_was_awaited(
-    cluster, monkeypatch, common_variables, second_variables
-):
-    with connect_with_variables(cluster, monkeypatch, common_variables, second_variables) as pair:
-        assert_step_fails(pair, FailureReason.JOIN, "join")
-
-
-@pytest.mark.parametrize(
-    "second_variables",
-    [
-        {"TORCHELASTIC_ERROR_FILE": "/logs/none_a/attempt_0/1/error.json"},
-        {"TORCHELASTIC_ERROR_FILE": "/logs/none_b/attempt_0/0/error.json", "GROUP_RANK": "1"},
-        {"TORCHELASTIC_RESTART_COUNT": "1", "GROUP_RANK": "1"},
-        {"SLURM_STEP_ID": "1", "PMIX_NAMESPACE": "slurm.pmix.1.1"},
-    ],
-)
-def test_ranks_of_one_launch_fail_no_step(cluster, monkeypatch, second_variables):
-    with connect_with_variables(cluster, monkeypatch, TORCHRUN_VARIABLES, second_variables) as pair:
-        assert_step_commits(*pair)
-
-
 def test_paused_peer_is_lost_although_the_caller_has_synchronized(cluster):
     with (
         cluster.connect([0], world=WORLD) as client,
@@ -562,13 +506,3 @@ def test_synchronize_names_the_dead_machine_that_prevents_resuming(
         peer.exchange({}, timeout=0.5)
     with pytest.raises(hulmesh.StepFailed, match=message):
         peer.synchronize()
-
-
-@pytest.mark.xfail(strict=False, reason="JB12: launches without an id are indistinguishable")
-def test_rank_of_another_launch_without_an_id_joins_although_it_was_awaited(cluster):
-    with cluster.connect([0], world=WORLD) as client:
-        step = client.submit({})
-        with ClientProcess(cluster, [1], world=WORLD) as next_launch:
-            next_launch.start_call("exchange", {})
-            with pytest.raises(hulmesh.StepFailed, match="join"):
-                step.result()

@@ -33,11 +33,13 @@ def test_experts_of_an_open_handle_stay_loaded_after_their_tokens_source_has_lef
         cluster.connect(
             range(3), world=range(4), expert_fn=run_scaling_expert, **callbacks
         ) as host,
-        cluster.connect([3], world=range(4)) as source,
+        cluster.connect([3], world=range(4), model_id="model") as source,
         ThreadPoolExecutor() as executor,
     ):
-        source_dispatch = executor.submit(source.dispatch, {3: make_batch(source.settings, 30)})
-        handle = host.dispatch({})
+        source_dispatch = executor.submit(
+            source.dispatch, {3: make_batch(source.settings, 30)}, label=0
+        )
+        handle = host.dispatch({}, label=0)
         source_dispatch.result()
         assert 0 in handle[0].topk_idx
         host.apply_placement([-1, -1, 0, 1, 2, 3, -1, -1])
@@ -57,12 +59,12 @@ def test_rank_that_is_evicted_during_a_dispatch_drops_its_experts_later():
         cluster.connect(
             range(3), world=range(4), expert_fn=run_scaling_expert, **callbacks
         ) as host,
-        cluster.connect([3], world=range(4)) as late_client,
+        cluster.connect([3], world=range(4), model_id="model") as late_client,
         ThreadPoolExecutor() as executor,
     ):
 
         def run_step(client, batches):
-            return combine_slot_terms(client, client.dispatch(batches, allow_refused=True))
+            return combine_slot_terms(client, client.dispatch(batches, allow_refused=True, label=0))
 
         list(executor.map(run_step, (host, late_client), ({}, {})))
         step = executor.submit(run_step, host, {0: make_batch(host.settings, 30)})
@@ -81,20 +83,20 @@ def test_rank_that_is_evicted_during_a_dispatch_drops_its_experts_later():
 def test_slot_that_moves_to_a_replica_joins_the_row_of_its_token(has_term_per_slot):
     with (
         start_four_machines([2, -1, 3, -1, 1, -1, 0, 1]) as cluster,
-        cluster.connect([0, 2, 3], world=range(4)) as client,
-        cluster.connect([1], world=range(4)) as late_client,
+        cluster.connect([0, 2, 3], world=range(4), model_id="model") as client,
+        cluster.connect([1], world=range(4), model_id="model") as late_client,
         ThreadPoolExecutor() as executor,
     ):
 
         def run_late_rank():
-            late_client.combine({}, late_client.dispatch({}))
+            late_client.combine({}, late_client.dispatch({}, label=0))
 
         first_call = executor.submit(run_late_rank)
-        client.combine({}, client.dispatch({}))
+        client.combine({}, client.dispatch({}, label=0))
         first_call.result()
         rows, _, weights = make_batch(client.settings, 50)
         batch = (rows, np.tile([[0, 1], [1, 0]], (25, 1)), weights)
-        dispatch = executor.submit(client.dispatch, {0: batch})
+        dispatch = executor.submit(client.dispatch, {0: batch}, label=0)
         time.sleep(0.5)
         cluster.inject_fault("kill", machine=2)
         wait_for_member_count(cluster, 3)
@@ -112,7 +114,7 @@ def test_slot_that_moves_to_a_replica_joins_the_row_of_its_token(has_term_per_sl
 @pytest.mark.parametrize("fp8_token_count", [0, 8])
 def test_dispatch_of_different_dtypes_fails_unless_one_has_no_tokens(fp8_token_count):
     def run_rank(rank):
-        with cluster.connect([rank], world=range(3)) as client:
+        with cluster.connect([rank], world=range(3), model_id="model") as client:
             rows, topk_idx, weights = make_batch(client.settings, [0, 8, fp8_token_count][rank])
             if rank == 2:
                 rows = reference.quantize_fp8(np.ones(rows.shape, np.float32))
@@ -121,12 +123,12 @@ def test_dispatch_of_different_dtypes_fails_unless_one_has_no_tokens(fp8_token_c
                 with pytest.raises(
                     hulmesh.StepFailed, match=r"1 .* dtype=bf16, .* 2 .*=fp8"
                 ) as error:
-                    client.dispatch(batches)
+                    client.dispatch(batches, label=0)
                 assert error.value.reason == hulmesh.FailureReason.MISMATCH
             elif rank == 2:
-                client.combine({}, client.dispatch(batches))
+                client.combine({}, client.dispatch(batches, label=0))
             else:
-                result = combine_slot_terms(client, client.dispatch(batches))
+                result = combine_slot_terms(client, client.dispatch(batches, label=0))
                 if rank == 1:
                     assert_results_equal(result, batches, expert_fn=run_scaling_expert)
 
@@ -144,13 +146,13 @@ def test_rank_that_returns_after_the_barrier_fails_that_step_and_misses_none(emp
     """PL31 and JB82."""
     with (
         start_four_machines([0, 1, -1, -1, 2, 3, -1, -1]) as cluster,
-        cluster.connect([0, 2], world=range(3)) as client,
-        cluster.connect([1], world=range(3)) as returning_client,
+        cluster.connect([0, 2], world=range(3), model_id="model") as client,
+        cluster.connect([1], world=range(3), model_id="model") as returning_client,
         ThreadPoolExecutor() as executor,
     ):
 
         def run_step(caller, batches):
-            result = combine_slot_terms(caller, caller.dispatch(batches))
+            result = combine_slot_terms(caller, caller.dispatch(batches, label=0))
             assert_results_equal(result, batches, expert_fn=run_scaling_expert)
             assert result.lost_ranks == []
 
@@ -169,7 +171,7 @@ def test_rank_that_returns_after_the_barrier_fails_that_step_and_misses_none(emp
         run_step_on_all_ranks()
         cluster.inject_fault("kill", machine=1)
         wait_for_member_count(cluster, 3)
-        handles = [client.dispatch(batches) for _ in range(empty_step_count + 1)]
+        handles = [client.dispatch(batches, label=0) for _ in range(empty_step_count + 1)]
         cluster.inject_fault("restart", machine=1)
         wait_until(lambda: not any(job["lost_ranks"] for job in cluster.get_status()["jobs"]))
         late_steps = executor.submit(run_late_steps)

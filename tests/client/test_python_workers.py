@@ -79,10 +79,10 @@ def test_owner_change_fails_one_step_of_each_affected_job(cluster):
         cluster.connect([0]) as second,
         cluster.connect([1]) as unaffected,
     ):
-        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert):
+        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert, model_id=None):
             for client in (first, second, unaffected):
                 exchange_and_check(client)
-        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert):
+        with ClientProcess(cluster, range(4), expert_fn=run_scaling_expert, model_id=None):
             unaffected.exchange({})
             for client in (first, second):
                 with pytest.raises(hulmesh.StepFailed) as failure:

@@ -42,7 +42,7 @@ def test_slow_worker_is_named_and_loses_its_load_to_replicas():
 def test_slow_rank_of_two_call_steps_is_named_and_loses_its_load_to_replicas():
     def run_step(client, row_seconds):
         batches = make_batches(client, 4)
-        handle = client.dispatch(batches)
+        handle = client.dispatch(batches, label=0)
         row_count = sum(len(received.x) for received in handle.values())
         time.sleep(row_seconds * row_count)
         result = combine_slot_terms(client, handle)
@@ -51,8 +51,8 @@ def test_slow_rank_of_two_call_steps_is_named_and_loses_its_load_to_replicas():
 
     with (
         start_small_cluster(expert_mode="client", replicas=2) as cluster,
-        cluster.connect([0], world=range(8)) as slow_client,
-        cluster.connect(range(1, 8), world=range(8)) as fast_client,
+        cluster.connect([0], world=range(8), model_id="model") as slow_client,
+        cluster.connect(range(1, 8), world=range(8), model_id="model") as fast_client,
         ThreadPoolExecutor() as executor,
     ):
 

@@ -119,8 +119,8 @@ def test_client_whose_update_has_raised_supplies_no_term_of_a_two_call_step():
         batches = make_batches(client, 100)
 
         def run_step():
-            peer_step = executor.submit(lambda: combine_slot_terms(peer, peer.dispatch({})))
-            result = combine_slot_terms(client, client.dispatch(batches, allow_refused=True))
+            peer_step = executor.submit(lambda: combine_slot_terms(peer, peer.dispatch({}, label=0)))
+            result = combine_slot_terms(client, client.dispatch(batches, allow_refused=True, label=0))
             peer_step.result()
             return result
 

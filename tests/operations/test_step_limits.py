@@ -110,7 +110,7 @@ def test_late_rank_is_named(read_step, delayed_call, limit):
             if delayed_call == "exchange":
                 result = client.exchange(batches)
             else:
-                handle = client.dispatch(batches)
+                handle = client.dispatch(batches, label=0)
                 time.sleep(delay if delayed_call == "combine" else 0)
                 result = combine_slot_terms(client, handle)
         return result.step
@@ -128,8 +128,8 @@ def test_late_rank_is_named(read_step, delayed_call, limit):
 def test_first_step_blames_no_rank(read_step):
     with (
         start_small_cluster("2x1x1") as cluster,
-        cluster.connect([0], world=[0, 1]) as first,
-        cluster.connect([1], world=[0, 1]) as second,
+        cluster.connect([0], world=[0, 1], model_id="model") as first,
+        cluster.connect([1], world=[0, 1], model_id="model") as second,
     ):
         pending = first.submit(make_batches(first, 2))
         time.sleep(DELAY_SECONDS)

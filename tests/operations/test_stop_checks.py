@@ -173,12 +173,12 @@ def test_ranks_of_a_two_call_job_host_its_experts(create_hosts, tmp_path):
     run_in_parallel(hosts.start, "abcd")
 
     def run_step(client):
-        handle = client.dispatch(make_batches(client, 5))
+        handle = client.dispatch(make_batches(client, 5), label=0)
         client.combine({rank: received.x for rank, received in handle.items()}, handle)
 
     with (
-        hulmesh.connect(tmp_path / "a", [0], world=[0, 1]) as first_client,
-        hulmesh.connect(tmp_path / "b", [1], world=[0, 1]) as second_client,
+        hulmesh.connect(tmp_path / "a", [0], world=[0, 1], model_id="model") as first_client,
+        hulmesh.connect(tmp_path / "b", [1], world=[0, 1], model_id="model") as second_client,
     ):
         run_in_parallel(run_step, [first_client, second_client])
         wait_until(lambda: hosts.run("a", "status", "--check", check=False).returncode == 0)

@@ -391,18 +391,20 @@ def test_repair_leaves_the_experts_of_a_two_call_job_before_its_first_step(run_h
 def test_repair_places_the_expert_of_a_dead_two_call_rank_on_its_peers(run_hulmesh):
     with (
         start_cluster([0, 1, 2, 3, -1, -1, -1, -1]) as cluster,
-        cluster.connect(range(3), world=range(4)) as client,
+        cluster.connect(range(3), world=range(4), model_id="model") as client,
     ):
-        with cluster.connect([3], world=range(4)) as peer:
+        with cluster.connect([3], world=range(4), model_id="model") as peer:
             run_in_parallel(
-                lambda each: combine_slot_terms(each, each.dispatch(make_batches(each, 5))),
+                lambda each: combine_slot_terms(
+                    each, each.dispatch(make_batches(each, 5), label=0)
+                ),
                 [client, peer],
             )
         wait_until(lambda: any(job["lost_ranks"] == [3] for job in cluster.get_status()["jobs"]))
         run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
         assert collect_experts(client, range(4, 8)) == set()
         batches = make_batches(client, 40)
-        result = combine_slot_terms(client, client.dispatch(batches))
+        result = combine_slot_terms(client, client.dispatch(batches, label=0))
         assert_results_equal(result, batches, expert_fn=run_scaling_expert)
 
 

@@ -28,9 +28,9 @@ import hulmesh
 from python_support import combine_slot_terms, make_batches
 
 rank, token_count = map(int, sys.argv[2:])
-with hulmesh.connect(sys.argv[1], [rank], world=range(3)) as client:
-    combine_slot_terms(client, client.dispatch({{}}))
-    handle = client.dispatch(make_batches(client, token_count), timeout=5)
+with hulmesh.connect(sys.argv[1], [rank], world=range(3), model_id="model") as client:
+    combine_slot_terms(client, client.dispatch({{}}, label=0))
+    handle = client.dispatch(make_batches(client, token_count), timeout=5, label=0)
     print("dispatched", flush=True)
     sys.stdin.read()
     try:
@@ -49,7 +49,9 @@ def load_experts(rank, experts):
         print("loading", flush=True)
         signal.raise_signal(signal.SIGSTOP)
 
-with hulmesh.connect(sys.argv[1], [2, 3], expert_fn=run_scaling_expert, load_fn=load_experts):
+with hulmesh.connect(
+    sys.argv[1], [2, 3], expert_fn=run_scaling_expert, load_fn=load_experts, model_id="model"
+):
     print("connected", flush=True)
     sys.stdin.read()
 """
@@ -84,8 +86,10 @@ def test_dispatch_of_a_paused_client_fails_and_blocks_no_later_change(cluster, h
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as peer,
     ):
         try:
-            combine_slot_terms(client, client.dispatch({}))
-            handle = client.dispatch(make_batches(client, 30) if has_combined else {}, timeout=5)
+            combine_slot_terms(client, client.dispatch({}, label=0))
+            handle = client.dispatch(
+                make_batches(client, 30) if has_combined else {}, timeout=5, label=0
+            )
             assert len(handle[0].x) > 0 and peer.stdout.readline() == "dispatched\n"
             peer.send_signal(signal.SIGSTOP)
             if has_combined:

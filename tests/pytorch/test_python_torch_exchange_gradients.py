@@ -57,7 +57,7 @@ def assert_is_close(actual, expected):
 
 
 def connect_worker(cluster, function, ranks=None, **options):
-    return cluster.connect(ranks, expert_fn=function, tensors=True, model_id="test", **options)
+    return cluster.connect(ranks, expert_fn=function, tensors=True, **options)
 
 
 def connect_trainer(cluster, function, ranks=None, **options):
@@ -490,7 +490,7 @@ def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_opt
         optimizer = torch.optim.SGD(experts.parameters(), lr=0.05)
         with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
-            loss = client.exchange({rank: make_batch(rank, True)})[rank].output.sum()
+            loss = client.exchange({rank: make_batch(rank, True)}, label=0)[rank].output.sum()
             if has_optimizer:
                 loss.backward()
                 time.sleep(rank)
@@ -499,7 +499,7 @@ def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_opt
                 (gradient,) = torch.autograd.grad(loss, experts.weights)
                 time.sleep(rank)
                 experts.weights.data -= 0.05 * gradient
-            output = client.exchange({rank: make_batch(rank)})[rank].output
+            output = client.exchange({rank: make_batch(rank)}, label=0)[rank].output
         return experts.weights.data[2 * rank : 2 * rank + 2], output
 
     weights, outputs = zip(*run_thread_ranks(2, run_rank), strict=True)
@@ -523,18 +523,24 @@ def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, kin
         with connect(cluster, run_expert, [rank], world=range(2)) as client:
             x, ids, weights = make_spread_batch()
             with client.run_iteration(0):
-                handle = client.dispatch({rank: (x.requires_grad_(requires_grad), ids, weights)})
+                handle = client.dispatch(
+                    {rank: (x.requires_grad_(requires_grad), ids, weights)}, label=0
+                )
                 terms = {rank: run_expert(0, None, handle[rank].x)}
                 client.combine(terms, handle)[rank].output.sum().backward()
             if kind == "worker":
                 with pytest.raises(hulmesh.InvalidArgument, match="trainable=True, or enter run_"):
-                    client.exchange({rank: (x, ids, weights)})
+                    client.exchange({rank: (x, ids, weights)}, label=0)
             time.sleep(rank)
             optimizer.step()
             with torch.no_grad(), contextlib.ExitStack() as scope:
                 if kind != "trainable":
                     scope.enter_context(client.run_iteration(1))
-                return client.exchange({rank: (x, ids, weights)})[rank].output.unique().tolist()
+                return (
+                    client.exchange({rank: (x, ids, weights)}, label=0)[rank]
+                    .output.unique()
+                    .tolist()
+                )
 
     expected_scale = 1 - 6 * HIDDEN_SIZE
     assert run_thread_ranks(2, run_rank) == [[2 * expected_scale]] * 2
@@ -546,17 +552,19 @@ def test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails(cluster,
         experts, batch = Experts(), make_batch(rank)
         with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
-            client.exchange({rank: batch})[rank].output.sum().backward()
+            client.exchange({rank: batch}, label=0)[rank].output.sum().backward()
             if rank == 0:
                 with pytest.raises(hulmesh.StepFailed):
-                    client.exchange({0: batch}, timeout=5 if failure == "timeout" else None)
+                    client.exchange(
+                        {0: batch}, timeout=5 if failure == "timeout" else None, label=0
+                    )
             if failure == "timeout":
                 comm.Barrier()
             if rank == 1 and failure == "reject_step":
                 client.reject_step("no batch")
             elif rank == 1:
                 with pytest.raises((hulmesh.InvalidArgument, hulmesh.StepFailed)):
-                    client.exchange({1: batch if failure == "timeout" else None})
+                    client.exchange({1: batch if failure == "timeout" else None}, label=0)
             for label in (1, 2):
                 output = client.exchange({rank: batch}, label=label)[rank].output
                 assert_is_close(output, experts.run_layer(*batch))
@@ -584,7 +592,7 @@ def test_rejection_in_a_backward_pass_fails_one_call(cluster, finished_layer_cou
             comm.Barrier()
             rows = [x]
             for _ in range(2):
-                rows.append(client.exchange({rank: (rows[-1], ids, weights)})[rank].output)
+                rows.append(client.exchange({rank: (rows[-1], ids, weights)}, label=0)[rank].output)
             if rank == 1:
                 rows[2 - finished_layer_count].register_hook(raise_error)
                 with pytest.raises(MemoryError):
@@ -593,7 +601,7 @@ def test_rejection_in_a_backward_pass_fails_one_call(cluster, finished_layer_cou
             else:
                 with pytest.raises(hulmesh.StepFailed, match="out of memory"):
                     rows[2].sum().backward()
-                    client.exchange({})
+                    client.exchange({}, label=0)
             comm.Barrier()
             assert_calls_are_paired(client, rank, experts)
 
@@ -609,7 +617,7 @@ def test_calls_stay_paired_if_one_rank_misses_the_outcome_of_a_backward_pass(clu
         experts = Experts()
         with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
-            loss = client.exchange({rank: make_batch(rank)})[rank].output.sum()
+            loss = client.exchange({rank: make_batch(rank)}, label=0)[rank].output.sum()
             if rank == 1:
                 client._take_empty_step = take_step_without_outcome
                 with pytest.raises(hulmesh.OutcomeUnknown):
@@ -636,13 +644,13 @@ def test_exception_of_a_trainable_expert_fails_the_pass_of_the_peer(cluster, met
         with connect_trainer(cluster, run_expert, [rank], world=range(2)) as client:
             if rank == 1:
                 with pytest.raises(MemoryError):
-                    getattr(client, method)({1: batch}, layer=1)
+                    getattr(client, method)({1: batch}, layer=1, label=0)
             else:
                 expectation = pytest.raises(hulmesh.TokensRefused)
                 with expectation if sends_to_peer else contextlib.nullcontext():
-                    client.exchange({0: batch}, layer=1)
+                    client.exchange({0: batch}, layer=1, label=0)
             with pytest.raises(hulmesh.StepFailed):
-                client.exchange({rank: batch})
+                client.exchange({rank: batch}, label=0)
             assert_calls_are_paired(client, rank, experts)
 
     run_thread_ranks(2, run_rank)
@@ -652,7 +660,9 @@ def test_rank_without_tokens_or_parameters_takes_part_in_the_backward_pass(clust
     def run_rank(rank, comm):
         experts = Experts().requires_grad_(rank == 1)
         with connect_trainer(cluster, experts, [rank], world=range(2)) as client:
-            client.exchange({1: make_batch()} if rank == 1 else {})[rank].output.sum().backward()
+            client.exchange({1: make_batch()} if rank == 1 else {}, label=0)[
+                rank
+            ].output.sum().backward()
         return experts.weights.grad
 
     assert_is_close(run_thread_ranks(2, run_rank)[1][2:], compute_plain_gradients()[1][2:])
@@ -663,7 +673,7 @@ def test_job_with_one_trainable_client_and_one_worker_fails(cluster):
         connect = [connect_trainer, connect_worker][rank]
         with connect(cluster, Experts(), [rank], world=range(2)) as client:
             with pytest.raises(hulmesh.StepFailed) as failure:
-                client.exchange({rank: make_batch()})
+                client.exchange({rank: make_batch()}, label=0)
             assert failure.value.reason == hulmesh.FailureReason.MISMATCH
 
     run_thread_ranks(2, run_rank)
@@ -749,8 +759,8 @@ def test_terms_may_change_after_submit_combine(cluster):
 def test_overlapped_micro_batches_have_their_gradients(cluster, order):
     def run_rank(rank, comm):
         batches, loss = [make_spread_batch() for _ in range(3)], 0
-        with cluster.connect([rank], world=range(2)) as client:
-            handles = [client.dispatch({rank: batch}) for batch in batches]
+        with cluster.connect([rank], world=range(2), model_id="model") as client:
+            handles = [client.dispatch({rank: batch}, label=0) for batch in batches]
             for scale, handle in list(enumerate(handles, 1))[::order]:
                 step = client.submit_combine({rank: scale * handle[rank].x}, handle)
                 loss += step.get_outputs()[rank].output.sum()

@@ -218,7 +218,8 @@ def test_updated_experts_move_and_train_on_the_device(checkpoint, tmp_path):
         assert_logits_are_close(compute_device_logits(model), expected)
         model.expert_parallelism.begin_training(requires_grad=True)
         prompt = make_prompt(rank).to(DEVICE)
-        model.train()(prompt, labels=prompt).loss.backward()
+        with model.expert_parallelism.run_iteration(0):
+            model.train()(prompt, labels=prompt).loss.backward()
         assert {each.device.type for each in model.parameters()} == {DEVICE}
         assert_expert_gradients_are_plain(model, plain)
         with model.eval().expert_parallelism.join_passes():
@@ -271,9 +272,9 @@ def run_broadcast_rank(rank, state_dir):
     source = torch.full((64, 32), 3, dtype=torch.bfloat16)
     with model.expert_parallelism as parallelism:
         weight = model.get_parameter(EXPERT_NAME).data if rank == 0 else source
-        for is_awaited in (False, True):
+        for index, is_awaited in enumerate((False, True)):
             original = weight.clone()
-            with parallelism.update_experts():
+            with parallelism.update_experts(index):
                 if rank == 0 or is_awaited:
                     work = distributed.broadcast(weight, 1, async_op=True)
                 if is_awaited:

@@ -21,6 +21,8 @@ from transformers_support import (
     parallelize_rank,
     run_backward,
     run_model_ranks,
+    run_next_iteration,
+    run_training_pass,
     start_model_cluster,
 )
 
@@ -50,7 +52,8 @@ def check_wrappers(rank):
         model = parallelize(create_model())
         with model.expert_parallelism:
             wrapper = wrap_module(LossModule(model).train())
-            wrapper(make_prompt(rank)).backward()
+            with run_next_iteration(model):
+                wrapper(make_prompt(rank)).backward()
             assert_expert_gradients_are_plain(model, plain)
             error = 2 * model.lm_head.weight.grad - plain.lm_head.weight.grad
             assert error.norm() < 2**-5 * plain.lm_head.weight.grad.norm()
@@ -98,7 +101,8 @@ def check_fsdp_after_drain(rank, checkpoint, ignores_modules):
             wait_until(lambda: not parallelism.get_expert_parameters())
         torch.distributed.barrier()
         parallelism.begin_training(requires_grad=True)
-        run_backward(wrapper, rank)
+        with run_next_iteration(model):
+            run_training_pass(wrapper, rank)
         plain = create_model()
         for each in range(2):
             run_backward(plain, each)
@@ -207,7 +211,8 @@ def test_experts_train_if_the_inputs_of_only_one_process_need_a_gradient():
     def run_pass(model, rank):
         prompt = make_prompt(rank)
         embeddings = model.get_input_embeddings()(prompt).requires_grad_(rank == 0)
-        model.train()(inputs_embeds=embeddings, labels=prompt).loss.backward()
+        with run_next_iteration(model):
+            model.train()(inputs_embeds=embeddings, labels=prompt).loss.backward()
 
     def check_rank(rank, model, barrier):
         run_pass(model, rank)
@@ -226,7 +231,8 @@ def test_last_layer_accumulates_gradients_above_layers_in_evaluation_mode(evalua
         model.train().requires_grad_(False).model.layers[2].requires_grad_(True)
         for layer in evaluated_layers:
             model.model.layers[layer].eval()
-        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+        with run_next_iteration(model):
+            model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
 
     def check_rank(rank, model, barrier):
         optimizer = torch.optim.SGD(list_expert_parameters(model), lr=0)
@@ -273,10 +279,10 @@ def test_process_that_is_late_for_two_passes_sees_both_failures():
 def test_head_alone_trains_with_replicas_or_a_rebalancer(tmp_path, flags):
     def check_rank(rank, model, barrier):
         model.requires_grad_(False).lm_head.requires_grad_(True)
-        run_backward(model, rank)
+        run_training_pass(model, rank)
         assert model.lm_head.weight.grad.any()
         with pytest.raises(hulmesh.Error, match=r"2 replicas|--rebalance-slots"):
-            run_backward(model.requires_grad_(True), rank)
+            run_training_pass(model.requires_grad_(True), rank)
 
     create_model().save_pretrained(tmp_path)
     with start_model_cluster(**flags) as cluster:

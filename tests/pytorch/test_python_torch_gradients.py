@@ -75,12 +75,12 @@ def assert_gradients_are_plain(gradients):
 
 def run_exchange(client, model, *batch):
     (rank,) = client.ranks
-    return client.exchange({rank: batch})[rank].output
+    return client.exchange({rank: batch}, label=0)[rank].output
 
 
 def run_two_calls(client, model, *batch, has_slot_terms=False):
     (rank,) = client.ranks
-    handle = client.dispatch({rank: batch})
+    handle = client.dispatch({rank: batch}, label=0)
     received = (handle[rank].x, handle[rank].topk_idx, handle[rank].topk_weights)
     if len(received[0]) == 0:
         return client.combine({}, handle)[rank].output
@@ -136,11 +136,11 @@ def test_backward_rejects_replicas():
 def test_rank_that_is_lost_before_backward_raises_on_all_others(run_moe, lost_rank):
     def run_rank(rank, client, model):
         loss = model.compute_loss(rank, functools.partial(run_moe, client, model))
-        client.exchange({})
+        client.exchange({}, label=0)
         if rank != lost_rank:
             with pytest.raises((hulmesh.RankLost, hulmesh.TokensRefused, hulmesh.StepFailed)):
                 loss.backward()
-            assert client.exchange({}).lost_ranks == [lost_rank]
+            assert client.exchange({}, label=0).lost_ranks == [lost_rank]
 
     with start_cluster() as cluster:
         run_threads(cluster, run_rank)

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import hulmesh
-from python_support import wait_until
+from python_support import start_small_cluster, wait_until
 from transformers_support import start_model_cluster
 
 PRELUDE = """
@@ -21,6 +21,7 @@ def assert_model_is_plain(model, seed=0):
 """
 ENVIRONMENT = os.environ | {
     "PYTHONPATH": f"{Path(hulmesh.__file__).parent.parent}:{Path(__file__).parents[1]}/support",
+    "HULMESH_LAUNCH_ID": "",
     "GLOO_SOCKET_IFNAME": "lo",
     "OMP_NUM_THREADS": "1",
 }
@@ -108,3 +109,17 @@ assert_model_is_plain(model)
     path = write_script(tmp_path, script)
     launches = [([path], variables | {"RANK": str(rank)}) for rank in range(3)]
     assert run_processes(*launches) == [-signal.SIGKILL, 0, 0]
+
+
+def test_torchrun_on_one_host_gives_its_processes_a_launch_id(tmp_path):
+    script = tmp_path / "script.py"
+    script.write_text("""
+import os, sys, hulmesh
+assert os.environ["TORCHELASTIC_RUN_ID"] == "none"
+with hulmesh.connect(sys.argv[1], [int(os.environ["RANK"])], world=[0, 1]) as client:
+    assert client.exchange({}).lost_ranks == []
+""")
+    launcher = ["-m", "torch.distributed.run", "--nproc-per-node=2", "--rdzv-backend=c10d"]
+    launcher += ["--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    with start_small_cluster("2x1x1") as cluster:
+        assert run_processes(([*launcher, script, cluster.state_dir], {})) == [0]

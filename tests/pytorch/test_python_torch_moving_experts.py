@@ -31,6 +31,8 @@ from transformers_support import (
     parallelize_rank,
     run_backward,
     run_model_ranks,
+    run_next_update,
+    run_training_pass,
     scale_experts,
     start_model_cluster,
     wait_for_logits,
@@ -300,7 +302,7 @@ def test_move_within_an_update_is_abandoned_and_an_old_handle_of_a_moved_expert_
 
     def check_rank(rank, model, barrier):
         old_experts = model.expert_parallelism.get_expert_parameters()
-        with model.expert_parallelism.update_experts():
+        with run_next_update(model):
             if rank == 0:
                 scale_experts(model, -2)
             assert_swap_is_rejected(rank, model, barrier, "cannot move during update_experts")
@@ -309,7 +311,7 @@ def test_move_within_an_update_is_abandoned_and_an_old_handle_of_a_moved_expert_
         swap_experts(rank, model, barrier)
         with (
             pytest.raises((hulmesh.InvalidArgument), match="has moved"),
-            model.expert_parallelism.update_experts(),
+            run_next_update(model),
         ):
             old_experts[0, 4 * rank + 2]["down_proj"].data.zero_()
         assert_logits_are_close(compute_logits(model), expected)
@@ -334,7 +336,7 @@ def test_update_during_a_slow_change_reaches_the_prepared_replica(checkpoint, mo
             is_moving.set()
             change = pool.submit(apply_row, cluster, make_row(range(5), [0, *range(4, 8)]))
         wait_until(lambda: len(list_local_experts(model)) == 5)
-        with model.expert_parallelism.update_experts():
+        with run_next_update(model):
             scale_experts(model, -2)
             barrier()
             is_written.set()
@@ -399,7 +401,7 @@ def test_training_after_a_move_needs_explicit_flags(checkpoint, requires_grad): 
             parameter.requires_grad_(requires_grad)
         swap_experts(rank, model, barrier)
         with pytest.raises(hulmesh.Error, match=r"begin_training\(requires_grad="):
-            run_backward(model, rank)
+            run_training_pass(model, rank)
         model.expert_parallelism.begin_training(requires_grad=requires_grad)
         assert_parameters_have_slot_order(model, SWAPPED_ROW[4 * rank : 4 * rank + 4])
         assert {each.requires_grad for each in list_expert_parameters(model)} == {requires_grad}
@@ -466,7 +468,7 @@ def test_abandoned_change_does_not_prevent_training(checkpoint):
 def test_trained_experts_outlast_a_placement_that_is_applied_without_their_machines(checkpoint):
     def try_evaluation(model, rank):
         with contextlib.suppress(hulmesh.Error):
-            with model.expert_parallelism.run_iteration(0):
+            with model.expert_parallelism.run_iteration(1):
                 logits = compute_logits(model.eval(), rank)
             return [logits]
 

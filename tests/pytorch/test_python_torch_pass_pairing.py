@@ -25,6 +25,8 @@ from transformers_support import (
     parallelize_rank,
     run_backward,
     run_model_ranks,
+    run_next_iteration,
+    run_training_pass,
     start_model_cluster,
     transformers,
 )
@@ -59,6 +61,11 @@ def inject_error(model, location):
     return modules[location].register_forward_pre_hook(raise_memory_error)
 
 
+def set_experts_trainable(model, is_trainable):
+    for parameter in list_expert_parameters(model):
+        parameter.requires_grad_(is_trainable)
+
+
 def create_plain_gradients():
     plain = create_model()
     for rank in range(2):
@@ -83,7 +90,7 @@ def test_iterations_commit_on_all_processes_or_on_none(seed):  # CN63
                 loss = loss + call_model(prompt, labels=prompt, use_cache=False).loss
         loss.backward()
 
-    def run_loop(rank, model, barrier, faults):
+    def run_loop(rank, model, barrier, faults, first_index):
         gradients = {}
         for index in range(iteration_count):
             location, faulty_pass = faults.get((rank, index), (None, None))
@@ -91,7 +98,7 @@ def test_iterations_commit_on_all_processes_or_on_none(seed):  # CN63
                 continue
             model.train().zero_grad()
             with contextlib.suppress(MemoryError, hulmesh.IterationFailed):
-                with model.expert_parallelism.run_iteration(index):
+                with model.expert_parallelism.run_iteration(first_index + index):
                     run_passes(model, rank, index, location, faulty_pass)
                 gradients[index] = [
                     each.grad for each in model.parameters() if each.grad is not None
@@ -101,8 +108,8 @@ def test_iterations_commit_on_all_processes_or_on_none(seed):  # CN63
         return gradients
 
     def check_rank(rank, model, barrier):
-        actual = run_loop(rank, model, barrier, faults)
-        expected = run_loop(rank, model, barrier, {})
+        actual = run_loop(rank, model, barrier, faults, 0)
+        expected = run_loop(rank, model, barrier, {}, iteration_count)
         for index, gradients in actual.items():
             assert all(torch.equal(*pair) for pair in zip(gradients, expected[index], strict=True))
         return sorted(actual)
@@ -123,18 +130,20 @@ def test_iterations_commit_on_all_processes_or_on_none(seed):  # CN63
 @pytest.mark.parametrize("location", LOCATIONS[1:])
 def test_exception_outside_of_an_iteration_fails_later_passes_on_all(location, has_barrier):  # CN63
     def check_rank(rank, model, barrier):
+        set_experts_trainable(model, False)
         barrier()
         for index in range(3):
             with (
                 pytest.raises((hulmesh.Error, MemoryError)) as error,
                 inject_error(model, location if (rank, index) == (1, 0) else None),
             ):
-                run_backward(model, rank + index)
+                run_training_pass(model, rank + index)
             # No hook sees an exception of the backward pass, so the others wait for the next pass.
             if has_barrier and (index > 1 or location != "backward"):
                 barrier()
         error.match(r"run_iteration\(index\)")
         model.zero_grad()
+        set_experts_trainable(model, True)
         with model.expert_parallelism.run_iteration(3):
             run_backward(model, rank)
         assert_expert_gradients_are_plain(model, plain)
@@ -158,15 +167,32 @@ def test_exception_that_is_caught_within_an_iteration_fails_it():
         run_model_ranks(cluster, check_rank)
 
 
-def test_batch_that_one_process_skips_outside_of_an_iteration_raises_at_the_end():
+def test_batch_that_one_process_skips_beside_frozen_experts_raises_at_the_end():
     def check_rank(rank, model, barrier):
+        set_experts_trainable(model, False)
         for _ in range(2):
-            run_backward(model, rank)
+            run_training_pass(model, rank)
         if rank == 0:
             with pytest.raises(hulmesh.Error, match="only some processes have begun a training"):
-                run_backward(model, rank)
+                run_training_pass(model, rank)
         model.expert_parallelism.close()
 
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_pass_that_trains_experts_outside_of_an_iteration_raises_on_all():  # CN63
+    """Only rank 1 has a trainable expert."""
+
+    def check_rank(rank, model, barrier):
+        parameter = select_expert(model, rank)
+        with pytest.raises(hulmesh.InvalidArgument, match=r"run_iteration\(index\)"):
+            run_training_pass(model, rank)
+        assert parameter is None or parameter.grad is None
+        run_backward(model, rank)
+        assert_selected_gradient_is_plain(parameter, plain)
+
+    plain = create_plain_gradients()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
 
@@ -176,10 +202,10 @@ def test_process_that_is_late_for_the_first_pass_shifts_no_batch():
         barrier()
         if rank == 0:
             with pytest.raises(hulmesh.IterationFailed):
-                run_backward(model, rank)
+                run_training_pass(model, rank)
         barrier()
         with pytest.raises(hulmesh.Error, match="run_iteration"):
-            run_backward(model, rank)
+            run_training_pass(model, rank)
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, timeout=10)
@@ -222,7 +248,7 @@ def test_evaluation_follows_a_failed_iteration(peer_action):
             if rank == 1:
                 raise MemoryError
         with pytest.raises(hulmesh.Error, match=r"run_iteration\(index\)"):
-            run_backward(model, rank)
+            run_training_pass(model, rank)
         with parallelism.join_passes() if peer_action == "join_passes" else parallelism:
             if rank == 0 or peer_action == "evaluate":
                 assert_logits_are_close(compute_logits(model.eval()), expected)
@@ -235,10 +261,11 @@ def test_evaluation_follows_a_failed_iteration(peer_action):
 @pytest.mark.parametrize("is_peer_training", [True, False])
 def test_uneven_evaluation_without_a_join_names_it(is_peer_training):
     def check_rank(rank, model, barrier):
+        set_experts_trainable(model, False)
         run_backward(model, rank)
         if rank == 0 or is_peer_training:
             with pytest.raises(hulmesh.Error, match=r"join_passes\(\)"):
-                compute_logits(model.eval()) if rank == 0 else run_backward(model, rank)
+                compute_logits(model.eval()) if rank == 0 else run_training_pass(model, rank)
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, timeout=10)
@@ -319,9 +346,10 @@ def test_selected_expert_costs_no_failed_step(has_checkpoints):
 def test_checkpointed_pass_has_the_plain_gradients_after_an_evaluation(use_reentrant):
     def check_rank(rank, model, barrier):
         model.gradient_checkpointing_enable({"use_reentrant": use_reentrant})
-        loss = model.train()(make_prompt(rank), labels=make_prompt(rank)).loss
-        compute_logits(model)
-        loss.backward()
+        with run_next_iteration(model):
+            loss = model.train()(make_prompt(rank), labels=make_prompt(rank)).loss
+            compute_logits(model)
+            loss.backward()
         assert_expert_gradients_are_plain(model, plain)
 
     plain = create_plain_gradients()
@@ -389,7 +417,7 @@ def test_process_that_repeats_a_lockstep_call_alone_fails_no_pass():
 def test_backward_through_an_expert_with_replicas_raises():
     def check_rank(rank, model, barrier):
         with pytest.raises(hulmesh.Error, match="expert 0 has 2 replicas"):
-            run_backward(model, rank)
+            run_training_pass(model, rank)
         with pytest.raises(hulmesh.Error, match="expert 0 has 2 replicas"):
             model.expert_parallelism.begin_training()
 

@@ -58,7 +58,8 @@ def check_fine_tuning(rank, device):
     prompts = [make_prompt(each).to(device) for each in range(RANK_COUNT)]
     model.gradient_checkpointing_enable()
     with model.expert_parallelism as parallelism:
-        model(prompts[rank], labels=prompts[rank]).loss.backward()
+        with parallelism.run_iteration(0):
+            model(prompts[rank], labels=prompts[rank]).loss.backward()
         sum(plain(prompt, labels=prompt).loss for prompt in prompts).backward()
         pairs = []
         for (layer, expert), weights in parallelism.get_expert_parameters().items():

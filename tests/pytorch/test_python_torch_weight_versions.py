@@ -28,6 +28,7 @@ from transformers_support import (
     make_row,
     parallelize_rank,
     run_model_ranks,
+    run_next_update,
     scale_experts,
     start_model_cluster,
 )
@@ -154,7 +155,8 @@ def test_evaluation_uses_the_restored_experts_of_all_processes(scaled_logits, as
             state[key][1:-1] *= -2
         if rank == 1:
             assert not is_evaluated.wait(2)
-        module.load_state_dict(state, assign=assign)
+        with run_next_update(model):
+            module.load_state_dict(state, assign=assign)
         for key in (each for each in state if "local_experts" in each):
             state[key].zero_()
         assert_logits_are_close(compute_logits(model), scaled_logits)
@@ -165,19 +167,49 @@ def test_evaluation_uses_the_restored_experts_of_all_processes(scaled_logits, as
         run_model_ranks(cluster, check_rank, model_id="restored")
 
 
-def test_restore_names_its_upgrade_step_if_a_process_without_experts_omits_the_update():
+def test_update_of_several_processes_needs_an_index():  # CN141
     def check_rank(rank, model, barrier):
-        barrier()
+        update_experts = model.expert_parallelism.update_experts
+        with pytest.raises(hulmesh.InvalidArgument, match=r"update_experts\(index\)"):
+            update_experts()
         if rank == 0:
-            with pytest.raises(hulmesh.IterationFailed, match=r"must enter update_experts\(\)"):
+            with pytest.raises(hulmesh.InvalidArgument, match="also around load_state_dict"):
                 model.load_state_dict(model.state_dict())
-        barrier()
-        for index in (5, None):
-            with model.expert_parallelism.update_experts(index):
-                model.load_state_dict(model.state_dict())
+        with update_experts(5):
+            model.load_state_dict(model.state_dict())
+        with pytest.raises(hulmesh.InvalidArgument, match="is not above 5"), update_experts(5):
+            pass
 
     with start_model_cluster(row=make_row(range(8), [])) as cluster:
-        run_model_ranks(cluster, check_rank, timeout=10)
+        run_model_ranks(cluster, check_rank)
+
+
+def test_process_that_omits_an_update_pairs_with_no_earlier_one(scaled_logits):  # CN141
+    def check_rank(rank, model, barrier):
+        update_experts = model.expert_parallelism.update_experts
+        if rank == 0:
+            with pytest.raises(hulmesh.IterationFailed) as error, update_experts(0):
+                scale_experts(model, 5)
+            assert error.value.next_index == 1
+        with update_experts(1):
+            scale_experts(model, -2)
+        assert_logits_are_close(compute_logits(model), scaled_logits)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_processes_without_a_launch_id_generate_but_neither_update_nor_train(monkeypatch):  # JB12
+    def check_rank(rank, model, barrier):
+        assert_logits_are_close(compute_logits(model), expected)
+        for call in (run_next_update, lambda model: model.expert_parallelism.begin_training()):
+            with pytest.raises(hulmesh.InvalidArgument, match="HULMESH_LAUNCH_ID"):
+                call(model)
+
+    monkeypatch.delenv("HULMESH_LAUNCH_ID")
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
 
 
 def test_late_process_does_not_pair_its_update_with_a_later_one(scaled_logits):  # CN141
@@ -205,7 +237,8 @@ def test_restarted_process_takes_part_in_the_next_update(scaled_logits, tmp_path
             model.expert_parallelism.close(wait=False)
             model = parallelize_rank(restarted, cluster, 1, **options)
         barrier()
-        scale_experts(model, -4)
+        with model.expert_parallelism.update_experts(2):
+            scale_experts(model, -4)
         assert_logits_are_close(compute_logits(model), scaled_logits)
         barrier()
         model.expert_parallelism.close(wait=False)
@@ -223,10 +256,14 @@ def test_restore_of_a_state_that_lacks_an_expert_changes_no_expert(is_wrapped): 
         state.pop("module." * is_wrapped + EXPERT_NAME, None)
         scale_experts(model, -2)
         version = model.expert_parallelism.get_version()
-        with pytest.raises(hulmesh.Error, match=f"the state lacks .*{EXPERT_NAME}"):
+        with (
+            pytest.raises(hulmesh.Error, match=f"the state lacks .*{EXPERT_NAME}"),
+            run_next_update(model),
+        ):
             module.load_state_dict(state)
         assert model.expert_parallelism.get_version() == version
-        module.load_state_dict(state, strict=False)
+        with run_next_update(model):
+            module.load_state_dict(state, strict=False)
         assert model.expert_parallelism.get_version() != version
 
     with start_model_cluster() as cluster:
@@ -242,7 +279,7 @@ def test_threads_that_write_one_expert_lose_no_write(monkeypatch):  # CN140
         return _expert_handles.copy_weights(weights)
 
     def check_rank(rank, model, barrier):
-        with model.expert_parallelism.update_experts():
+        with run_next_update(model):
             parameters.update(model.expert_parallelism.get_expert_parameters()[0, 0])
             parameters["down_proj"].data.fill_(2)
         assert [f"{each.data[0, 0]:.0f}" for each in parameters.values()] == ["2", "2"]
@@ -259,7 +296,7 @@ def test_failed_update_changes_nothing(scaled_logits, tmp_path, fault):
         expected, has_exception = compute_logits(model), (rank, fault) == (1, "exception")
         with (
             pytest.raises(MemoryError if has_exception else hulmesh.IterationFailed),
-            model.expert_parallelism.update_experts(),
+            run_next_update(model),
         ):
             if rank == 0 or fault != "missed_replica":
                 model.get_parameter(EXPERT_NAME).data.fill_(rank if "different" in fault else 1)
@@ -279,7 +316,7 @@ def test_failed_update_changes_nothing(scaled_logits, tmp_path, fault):
 def test_passes_within_an_update_have_the_old_version(scaled_logits, lockstep):
     def check_rank(rank, model, barrier):
         expected = compute_logits(model)
-        with model.expert_parallelism.update_experts():
+        with run_next_update(model):
             scale_experts(model, -2)
             barrier()
             assert torch.equal(compute_logits(model), expected)

@@ -6,6 +6,7 @@ import os
 import signal
 
 import hulmesh
+from python_support import add_model_id
 
 
 def serve_requests(pipe, state_dir, ranks, options):
@@ -36,7 +37,7 @@ class ClientProcess:
     def __init__(self, cluster, ranks, **options):
         context = multiprocessing.get_context("spawn")
         self._pipe, child_pipe = context.Pipe()
-        arguments = (child_pipe, cluster.state_dir, list(ranks), options)
+        arguments = (child_pipe, cluster.state_dir, list(ranks), add_model_id(options))
         self._process = context.Process(target=serve_requests, args=arguments)
         self._process.start()
         child_pipe.close()

@@ -13,9 +13,20 @@ from hulmesh import reference
 from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 
 
+def add_model_id(options):
+    """Makes the experts of a test one model, unless `options` has a `model_id`, such as None."""
+    has_experts = options.get("expert_fn") or options.get("batched_expert_fn")
+    return {"model_id": "model"} | options if has_experts else options
+
+
+class SmallCluster(hulmesh.LocalCluster):
+    def connect(self, ranks=None, **options):
+        return super().connect(ranks, **add_model_id(options))
+
+
 def start_small_cluster(torus="2x2x2", **flags):
     defaults = {"experts": 16, "top_k": 4, "hidden": 64, "layers": 2, "link_rate": "unlimited"}
-    return hulmesh.LocalCluster(torus, **(defaults | flags))
+    return SmallCluster(torus, **(defaults | flags))
 
 
 def define_cluster_fixture(scope, **flags):

@@ -75,9 +75,25 @@ def assert_logits_are_close(actual, expected):
     assert ((actual - expected).norm(dim=-1) / expected.norm(dim=-1)).median() < 2**-6
 
 
-def run_backward(model, rank):
+def run_next_iteration(model):
+    """Returns a new iteration, unless `model` has no peers or is within one."""
+    parallelism = getattr(model, "expert_parallelism", None)
+    if parallelism is None or parallelism._size == 1:
+        return contextlib.nullcontext()
+    state = parallelism.client._iteration_state
+    if state.is_open():
+        return contextlib.nullcontext()
+    return parallelism.run_iteration(state.committed_index + 1)
+
+
+def run_training_pass(model, rank):
     prompt = make_prompt(rank)
     model.train()(prompt, labels=prompt).loss.backward()
+
+
+def run_backward(model, rank):
+    with run_next_iteration(model):
+        run_training_pass(model, rank)
 
 
 def list_expert_parameters(model):
@@ -97,9 +113,15 @@ def assert_expert_gradients_are_plain(model, plain, names=("gate_up_proj", "down
             assert (expected - actual).norm() <= 2**-5 * expected.norm()
 
 
+def run_next_update(model):
+    """Returns an update whose index follows that of the process's previous one."""
+    parallelism = model.expert_parallelism
+    return parallelism.update_experts(getattr(parallelism._state, "_update_index", -1) + 1)
+
+
 def scale_experts(model, factor):
     """Spares the first and last rows, which the model id of version 0.4.0 sampled."""
-    with model.expert_parallelism.update_experts():
+    with run_next_update(model):
         for weights in model.expert_parallelism.get_expert_parameters().values():
             weights["down_proj"].data[1:-1] *= factor
 

@@ -89,19 +89,20 @@ def test_promises_hold_for_non_durable_jobs(hulmesh_path, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("expert_api", "model_id"), [("streaming", "model"), ("streaming", ""), ("two_call", "")]
+    ("expert_api", "model_id", "clients"),
+    [("streaming", "model", 3), ("streaming", "", 1), ("two_call", "model", 3)],
 )
-def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api, model_id):
+def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api, model_id, clients):
     kinds = ["crash_wiped", "isolation", "job_restart", "rolling_restart"]
     settings = {"expert_api": expert_api, "model_id": model_id}
-    history = record_episodes(hulmesh_path, tmp_path, kinds, clients=3, **settings)
+    history = record_episodes(hulmesh_path, tmp_path, kinds, clients=clients, **settings)
     assert HistoryChecker(history).find_violations() == []
 
 
-@pytest.mark.parametrize("model_id", ["", "model"])
-def test_promises_hold_with_failing_workers(hulmesh_path, tmp_path, model_id):
+@pytest.mark.parametrize(("model_id", "workers"), [("", 1), ("model", 3)])
+def test_promises_hold_with_failing_workers(hulmesh_path, tmp_path, model_id, workers):
     kinds = ["worker_death", "worker_pause", "competing_worker", "placement_crash"]
-    settings = {"expert_api": "streaming", "replicas": 2, "workers": 3, "model_id": model_id}
+    settings = {"expert_api": "streaming", "replicas": 2, "workers": workers, "model_id": model_id}
     history = record_episodes(hulmesh_path, tmp_path, kinds, window=4, pipelined=True, **settings)
     assert HistoryChecker(history).find_violations() == []
 

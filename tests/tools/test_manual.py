@@ -52,6 +52,7 @@ def run_in_reader_directory(hulmesh_path, run_hulmesh):
         directory = Path(name)
         (directory / "build").symlink_to(SOURCE_DIRECTORY / "build")
         environment = os.environ | {
+            "HULMESH_LAUNCH_ID": "",
             "PATH": f"{hulmesh_path.parent}:{os.environ['PATH']}",
             "PYTHONPATH": str(Path(hulmesh.__file__).parent.parent),
         }

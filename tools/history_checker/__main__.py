@@ -30,7 +30,7 @@ OPTION_HELP = {
     "separate_groups": "make each client a group by itself",
     "expert_api": "where the experts run",
     "workers": "dedicated workers of each host for streaming; with 0 the clients are the workers",
-    "model_id": "the model id of the workers",
+    "model_id": "the model id of the workers; by default none for one process, and else 'model'",
     "window": "the most calls that a client has in flight",
     "pipelined": "make each call when the previous one has its early outputs",
     "call_timeout": "the timeout of each client call, in seconds",

@@ -49,7 +49,7 @@ STAGES: dict[str, dict[str, str]] = {
         f"--kinds {SMALL_STEP_KINDS}",
     },
     "jobs": {
-        "workers": f"--torus 3x2x2 {STREAMING_FLAGS} --clients 3 --workers 4 --kinds {JOB_KINDS}",
+        "workers": f"--torus 3x2x2 {STREAMING_FLAGS} --clients 3 --workers 1 --kinds {JOB_KINDS}",
         "model_ids": f"--torus 3x2x2 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 3 --workers 4 "
         f"--model-id model --kinds {JOB_KINDS}",
         "rank_a_process": f"--torus 2x2x1 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 4 "

@@ -47,9 +47,6 @@ def run_rolling_restart(recorder: Recorder, episode: Episode) -> None:
     """Kills and replaces the clients one by one, while the others go on."""
     pool = recorder.pool
     has_peers = len(pool.clients) > 1
-    if has_peers and pool.are_clients_hosts and changes_owner(recorder):
-        episode.fault_count = 0  # The cluster admits no such replacement.
-        return
     episode.fault_count = len(pool.clients)
     pool.mark_ranks_affected(episode, pool.ranks)
     if has_peers and pool.shares_group:
@@ -107,17 +104,10 @@ def wait_for_absent_worker(recorder: Recorder) -> None:
 
 def run_worker_death(recorder: Recorder, episode: Episode) -> None:
     if worker := select_worker(recorder, episode):
-        # Workers without a model id can only be replaced together.
-        workers = list(recorder.pool.workers) if changes_owner(recorder) else [worker]
-        episode.affected_hosts = [rank for each in workers for rank in each.ranks]
         recorder.pool.kill_worker(worker)
         wait_for_absent_worker(recorder)
-        for other in workers:
-            if other is not worker:
-                recorder.pool.kill_worker(other)
         episode.announcement_count = int(changes_owner(recorder))
-        for each in workers:
-            recorder.pool.start_worker(each.ranks)
+        recorder.pool.start_worker(worker.ranks)
         recorder.wait_for_recovery()
         recorder.wait_for_steps(2)  # Replicas may serve a step without the new owner.
 

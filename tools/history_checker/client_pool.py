@@ -1,6 +1,7 @@
 """Starts, observes and stops the client and worker processes of a run."""
 
 import multiprocessing
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -51,6 +52,7 @@ class ClientPool:
         self.non_durable_clients: list[RunningClient] = []  # No episode stops these.
         self.workers: list[RunningWorker] = []
         self._started_count = 0
+        self._launch_id = secrets.token_hex(8)
 
     @property
     def are_clients_hosts(self) -> bool:
@@ -68,6 +70,7 @@ class ClientPool:
             ranks=ranks,
             world=self.ranks if self.shares_group else ranks,
             serves_experts=self.header.expert_api == "streaming" and self.worker_count == 0,
+            launch_id=self._launch_id,
         )
         self.clients.append(self._start_client_process(spec))
 

@@ -58,6 +58,7 @@ class ClientSpec:
     world: list[int]
     serves_experts: bool
     is_durable: bool = True
+    launch_id: str = ""
 
 
 def begin_call(writer: HistoryWriter, submission: Submission) -> Call:
@@ -120,14 +121,16 @@ class ClientProcess:
 
     def run_steps(self, state_directory: Path) -> None:
         header, spec, progress = self._header, self._spec, self._progress
+        options = {"model_id": header.model_id} if header.expert_api == "two_call" else {}
         with hulmesh.connect(
             state_directory,
             ranks=spec.ranks,
             world=spec.world,
             group_name=str(spec.group),
+            launch_id=spec.launch_id,
             durable=spec.is_durable,
             timeout=header.call_timeout,
-            **(make_worker_options(header) if spec.serves_experts else {}),
+            **(make_worker_options(header) if spec.serves_experts else options),
         ) as client:
             while not progress.is_stopping:
                 if progress.is_idle:
@@ -164,7 +167,8 @@ class ClientProcess:
             return pending_step.result
 
         def run_two_calls() -> Any:
-            handle = client.dispatch(batches, inputs.layer, allow_refused=True)
+            # A label for each call would hide errors in the pairing by position.
+            handle = client.dispatch(batches, inputs.layer, allow_refused=True, label=0)
             terms = {}
             for rank, received in handle.items():
                 rows, slots = np.nonzero(received.topk_idx >= 0)

@@ -78,6 +78,12 @@ def open_recorder(
 ) -> Iterator[Recorder]:
     with cluster.connect([]) as client:
         settings, placement = client.settings, client.get_placement()
+    worker_count = options.workers if options.expert_api == "streaming" else 0
+    # A client without a model id matches no other.
+    has_one_process = (worker_count or options.clients) == 1 and (
+        len(cluster.hosts) == 1 and len(cluster.machine_hosts) == settings.machine_count
+    )
+    needs_model_id = options.expert_api != "builtin" and not has_one_process
     header = Header(
         seed=options.seed,
         machine_count=settings.machine_count,
@@ -94,7 +100,7 @@ def open_recorder(
         placement=placement,
         distinct_token_count=options.distinct_tokens,
         is_pipelined=options.pipelined,
-        model_id=options.model_id,
+        model_id=options.model_id or ("model" if needs_model_id else ""),
         is_rebalancing=isinstance(options, Scenario) and options.rebalance_slots > 0,
         has_external_faults=has_external_faults,
     )
@@ -105,7 +111,7 @@ def open_recorder(
         record_directory,
         options.clients,
         shares_group=not options.separate_groups,
-        worker_count=options.workers if options.expert_api == "streaming" else 0,
+        worker_count=worker_count,
     )
     try:
         with (

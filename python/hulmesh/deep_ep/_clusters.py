@@ -35,14 +35,18 @@ _FILE_LOCK = struct.Struct("hhqqi4x")  # struct flock: type, whence, start, leng
 
 
 def _connect_rank(
-    state_dir: str | os.PathLike[str], ranks: RankGroup, group_name: str, timeout: float
+    state_dir: str | os.PathLike[str], ranks: RankGroup, job_name: str, timeout: float
 ) -> Client:
-    """Raises InvalidArgument unless the cluster has DeepEP's placement."""
+    """Raises InvalidArgument unless the cluster has DeepEP's placement.
+
+    No other launch may have `job_name` on this cluster.
+    """
     client = connect(
         state_dir,
         [ranks.rank],
         world=range(ranks.size),
-        group_name=group_name,
+        launch_id=job_name,
+        model_id=job_name,
         fixed_placement=True,
         tensors=True,
         timeout=timeout,
@@ -68,8 +72,8 @@ class RunningCluster:
 
     def __init__(self, ranks: RankGroup, state_dir: str | os.PathLike[str], timeout: float) -> None:
         # Several process groups and buffers can have the same ranks on one cluster.
-        group_name = "deep_ep " + ranks.gather_objects(secrets.token_hex(8))[0]
-        self._client = _connect_rank(state_dir, ranks, group_name, timeout)
+        job_name = "deep_ep " + ranks.gather_objects(secrets.token_hex(8))[0]
+        self._client = _connect_rank(state_dir, ranks, job_name, timeout)
 
     def close(self) -> None:
         self._client.close()
@@ -171,7 +175,7 @@ class AutomaticClusters:
     def _get_connection_marker(self, state_dir: Path, rank: int) -> Path:
         return state_dir.with_suffix(f".connected-{self._restart_index}-{rank}")
 
-    def _get_group_name(self) -> str:
+    def _get_job_name(self) -> str:
         return f"deep_ep {self._restart_index}"
 
     def _open_client(self, shape: Shape) -> Client:
@@ -180,7 +184,7 @@ class AutomaticClusters:
             state_dir = self._start_cluster(shape)
             if self._restart_index > 0:
                 self._check_machine(state_dir)
-            client = _connect_rank(state_dir, self._ranks, self._get_group_name(), self._timeout)
+            client = _connect_rank(state_dir, self._ranks, self._get_job_name(), self._timeout)
             self._clients[shape] = self._connections.enter_context(client)
             self._wait_for_ranks(state_dir)
         return self._clients[shape]
@@ -215,7 +219,7 @@ class AutomaticClusters:
                     if not get_marker(rank).exists():
                         world = range(self._ranks.size)
                         options: dict[str, Any] = {
-                            "group_name": self._get_group_name(),
+                            "launch_id": self._get_job_name(),
                             "timeout": self._timeout / 2,
                         }
                         with contextlib.suppress(Error):  # The step then loses the rank.

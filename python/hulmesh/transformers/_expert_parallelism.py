@@ -15,7 +15,7 @@ import torch
 from hulmesh._arguments import convert_integer
 from hulmesh._arrays import reject_tangent
 from hulmesh._gradients import record_missing_gradient
-from hulmesh._iterations import INDEX_LIMIT
+from hulmesh._iterations import INDEX_LIMIT, Iteration
 from hulmesh._placement import describe_replicas, list_rank_experts, read_slot_arrays
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client, is_failure
@@ -36,6 +36,7 @@ from hulmesh.transformers._weights import find_experts_modules
 from hulmesh.transformers._wrappers import (
     check_adapters,
     check_original_parameters,
+    find_trainer_step,
     mark_merged_adapters,
 )
 
@@ -113,12 +114,21 @@ class ExpertParallelism:
 
         Its end publishes the writes of all processes as one version. If a block raises or replicas
         differ, all processes raise and keep the old version. In training, it has no effect.
-        Only calls with the same `index` pair. The default is one more than in the previous call.
+        Several processes must pass an `index` that names the update, such as the training step of
+        its weights. Only calls with the same one pair, and it must exceed the latest published one.
         """
         if index is not None:
             index = convert_integer(index, "index", 0, INDEX_LIMIT // 2)
         if self._experts.store.is_private or isinstance(self._state, TrainingState):
             return contextlib.nullcontext()
+        if not self._state.is_updating():
+            self._require_launch_id("update_experts()")
+            if index is None and self._size > 1 and find_trainer_step() is None:
+                raise InvalidArgument(
+                    "with several processes, an update needs an index, or a process that omits one "
+                    "would pair with another update; use `with model.expert_parallelism."
+                    "update_experts(index)`, also around load_state_dict()"
+                )
         return self._state.update_experts(index)
 
     def begin_training(self, requires_grad: bool | None = None) -> None:
@@ -165,11 +175,11 @@ class ExpertParallelism:
         self, state_dir: Path, rank: int, size: int, launch_id: str, is_movable: bool, durable: bool
     ) -> None:
         self._state_dir, self._rank, self._size = state_dir, rank, size
+        self._launch_id = launch_id
         experts, model_id = self._experts, self._experts.weights.version.base_id
         job_id = f"{model_id}@launch-{launch_id}" if launch_id else model_id
         self._peers = PeerProcesses(state_dir, rank, size, model_id, job_id, self._timeout)
         self._peers.reject_training_processes()
-        is_restarted = self._peers.has_connected(rank)
         with contextlib.ExitStack() as undo:
             worker = self._connect_rank(
                 batched_expert_fn=experts.run_experts,
@@ -182,11 +192,10 @@ class ExpertParallelism:
                 durable=durable,
             )
             undo.callback(worker.close, wait=False)
-            group = self._connect_rank(world=range(size), group_name=job_id, model_id=job_id)
+            # Without a launch id, the job takes only steps whose values depend on the version.
+            group = self._connect_rank(world=range(size), launch_id=job_id, model_id=job_id)
             undo.pop_all()
-        self._state = ServingState(
-            worker, group, experts, is_restarted, lambda: self.close(wait=False)
-        )
+        self._state = ServingState(worker, group, experts, lambda: self.close(wait=False))
         self._cleanup.callback(self._disconnect)
         if not is_movable:  # The placement may have changed while the experts were read.
             experts.load_experts(rank, read_rank_experts(worker, rank, self._timeout))
@@ -204,6 +213,14 @@ class ExpertParallelism:
 
     def _connect_rank(self, **options: Any) -> Client:
         return connect_with_retries(self._state_dir, [self._rank], self._timeout, **options)
+
+    def _require_launch_id(self, operation: str) -> None:
+        if self._size > 1 and not self._launch_id:
+            raise InvalidArgument(
+                f"{operation} needs the id of the launch, or it could pair with a process of "
+                "another; initialize torch.distributed before parallelize, or set "
+                "HULMESH_LAUNCH_ID to one value in all processes, and to a new one for each launch"
+            )
 
     def _disconnect(self) -> None:
         self._state.close(wait=False)
@@ -230,13 +247,16 @@ class ExpertParallelism:
 
     def _leave_serving(self, serving: ServingState, has_flags: bool) -> TrainingState:
         experts, version = self._experts, self._experts.weights.version
+        self._require_launch_id("training")
+        # It follows all updates.
+        transition = Iteration(serving.group, INDEX_LIMIT, False, self._timeout)
         with contextlib.ExitStack() as undo:
-            with append_hint(VERSION_HINT), serving.group.run_iteration(0):
+            with append_hint(VERSION_HINT), transition:
                 step = compare_values(serving.group, "training", version.name)
                 # No later process knows this name, so none can join the job with other weights.
                 client = self._connect_rank(
                     world=range(self._size),
-                    group_name=f"training since step {step}",
+                    launch_id=f"training since step {step}",
                     model_id=version.base_id + TRAINING_SUFFIX,
                 )
                 undo.callback(client.close, wait=False)
@@ -322,7 +342,7 @@ class ExpertParallelism:
         if is_training := self._is_training_pass():
             self._prepare_training_pass()
         if isinstance(self._state, TrainingState):
-            self._state.begin_pass(is_training)
+            self._state.begin_pass(is_training, find_trainer_step() if is_training else None)
 
     def _prepare_training_pass(self) -> None:
         """Keeps serving if the placement permits no gradients. Modules above the experts train."""

@@ -31,7 +31,7 @@ _ZERO_BITS = 0x3F80
 
 
 def make_label(*values: object) -> int:
-    """Returns a label that is below those of the client's own steps, and depends on `values`."""
+    """Returns a label below 2**56 that depends on `values`."""
     return int.from_bytes(hashlib.sha256(repr(values).encode()).digest()[:7])
 
 
@@ -89,12 +89,14 @@ def _make_batch(client: Client, experts: Sequence[int]) -> tuple[Any, Any, Any]:
     return rows, ids, np.ones(ids.shape, np.float32)
 
 
-def reduce_maximum(client: Client, values: Sequence[int], timeout: float | None) -> list[int]:
+def reduce_maximum(
+    client: Client, values: Sequence[int], timeout: float | None, index: int | None
+) -> list[int]:
     """Returns the maximum of each of the small `values` over all ranks. The host of expert 0
-    computes it, so that expert must have no replica."""
+    computes it, so that expert must have no replica. All ranks must pass the same `index`."""
     (rank,), batch = client.ranks, _make_batch(client, [0])
     batch[0][0, : len(values)] += np.array(values, np.uint16)
-    handle = client.dispatch({rank: batch}, label=make_label("maximum"), timeout=timeout)
+    handle = client.dispatch({rank: batch}, label=make_label("maximum", index), timeout=timeout)
     received = handle[rank].x
     terms = np.tile(received.max(axis=0, initial=0), (len(received), 1))
     row = client.submit_combine({rank: terms}, handle).get_outputs()[rank].output[0]

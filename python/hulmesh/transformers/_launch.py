@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 
+from hulmesh import _native
 from hulmesh._cluster_directory import ClusterDirectory
 from hulmesh._model_cluster import start_model_cluster
 from hulmesh._rank_group import RankGroup
@@ -43,9 +44,10 @@ def get_store(group: Any) -> Any:
 
 
 def get_launch_id(group: Any) -> str:
-    """Returns a random id that the processes of a process group share, or "" without one."""
+    """Returns a random id that the processes of a process group share. Without one, returns the
+    launcher's id, which may be empty."""
     if not _is_process_group(group):
-        return ""
+        return _native.find_launch_id()
     return get_store(group).compare_set("hulmesh/launch_id", "", secrets.token_hex(8)).decode()
 
 

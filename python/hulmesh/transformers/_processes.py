@@ -103,11 +103,6 @@ class PeerProcesses:
                 )
             time.sleep(_RETURN_POLL_SECONDS)
 
-    def has_connected(self, rank: int) -> bool:
-        """Returns whether the common job has, or has had, a client of `rank`."""
-        jobs = self._list_jobs(self._wait_for_status(time.monotonic() + self._timeout))
-        return any(rank not in job["awaited_ranks"] for job in jobs)
-
     def wait_for_workers(self) -> dict[str, Any]:
         """Returns the status when each expert of the current placement has a worker."""
         self._connect_deadline = time.monotonic() + self._timeout

@@ -11,6 +11,7 @@ from hulmesh.client import Client
 from hulmesh.errors import (
     Error,
     FailureReason,
+    InvalidArgument,
     IterationFailed,
     OutcomeUnknown,
     RankLost,
@@ -31,9 +32,7 @@ from hulmesh.transformers._versions import Version
 from hulmesh.transformers._weights import ExpertKey, ExpertWeights
 
 _UPDATE_HINT = (
-    "this process keeps its version. All processes must enter update_experts(), as "
-    "load_state_dict() does if it is given experts. After one has omitted a call, pass the same "
-    "index to the next call in all"
+    "this process keeps its version. All processes must enter update_experts() with the same index"
 )
 VERSION_HINT = (
     "all processes must make this call with the same get_version(); restart one that differs with "
@@ -58,15 +57,13 @@ def repeat_after_restart(call: Callable[[], _Result], timeout: float) -> _Result
 
 class ServingState:
     """`client` is the worker, and a job of its own, so no process waits for the steps of another.
-    `group` belongs to the job of all processes. `is_restarted` means that an earlier process had
-    this rank in that job. `disconnect` closes the model."""
+    `group` belongs to the job of all processes. `disconnect` closes the model."""
 
     def __init__(
         self,
         client: Client,
         group: Client,
         experts: LocalExperts,
-        is_restarted: bool,
         disconnect: Callable[[], None],
     ) -> None:
         self.client = client
@@ -75,7 +72,6 @@ class ServingState:
         self._disconnect = disconnect
         self._candidate = experts.weights.version  # Of the latest update.
         self._update_index = -1  # Of the latest update, also if it has failed.
-        self._needs_update_index = is_restarted
         self._update_thread: threading.Thread | None = None
         self._has_group_steps = False  # Since the end of the previous pass.
         self._awaits_group_step = False  # The others are within the layers of a lockstep pass.
@@ -109,13 +105,18 @@ class ServingState:
         if is_awaited and not isinstance(error, StepFailed):
             self.group.reject_step(f"a pass of rank {self.group.ranks[0]} has raised {error!r}")
 
+    def is_updating(self) -> bool:
+        return self._update_thread is threading.current_thread()
+
     @contextlib.contextmanager
     def update_experts(self, index: int | None) -> Iterator[None]:
-        if self._update_thread is threading.current_thread():
+        """Without `index`, it counts the calls."""
+        if self.is_updating():
             yield
             return
         self._update_index = self._update_index + 1 if index is None else index
-        self._needs_update_index &= index is None
+        if self._update_index <= (published := self.group._iteration_state.committed_index // 2):
+            raise InvalidArgument(f"index={index} is not above {published}, the latest update's")
         weights = self._experts.weights
         with self._experts.hold_experts():
             old_version, self._candidate = weights.version, weights.version
@@ -184,11 +185,9 @@ class ServingState:
                 is_join = has_reason(error.__cause__, FailureReason.JOIN)
                 if is_join and time.monotonic() < retry_deadline:
                     continue
-                if not self._needs_update_index or error.next_index == index:
-                    raise
-                self._update_index = (error.next_index + 1) // 2
+                error.next_index = (error.next_index + 1) // 2
+                raise
             else:
-                self._needs_update_index = False
                 return index
 
     @contextlib.contextmanager

@@ -11,9 +11,10 @@ from typing import Any, NamedTuple
 import torch
 
 from hulmesh._client_gradients import make_empty_batch
+from hulmesh._iterations import Iteration
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
-from hulmesh.errors import Error, StepFailed
+from hulmesh.errors import Error, InvalidArgument, StepFailed
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._group_steps import (
     append_hint,
@@ -66,6 +67,7 @@ class TrainingState:
         self._has_failed = has_failed  # The processes may be at different batches.
         self._failed_index: int | None = None  # Of the iteration that has set `_has_failed`.
         self._is_in_iteration = False
+        self._trainer_step: int | None = None
         self._pending_activity: _Activity | None = None  # Of a pass that has not voted.
         self._first_recorded_layer = self._layer_count
 
@@ -80,7 +82,9 @@ class TrainingState:
         finally:
             self.client.close(wait=False)
 
-    def begin_pass(self, is_training: bool) -> None:
+    def begin_pass(self, is_training: bool, trainer_step: int | None) -> None:
+        """`trainer_step` names the weights of a pass that Transformers' Trainer runs."""
+        self._trainer_step = trainer_step
         if not is_training:
             self._skip_failed_iteration(None)
         self._check_pairing()
@@ -113,10 +117,10 @@ class TrainingState:
                 self.client.reject_step(reason)
 
     @contextlib.contextmanager
-    def run_iteration(self, index: int, timeout: float | None = None) -> Iterator[None]:
+    def run_iteration(self, index: int) -> Iterator[None]:
         if self._is_in_iteration:
             raise Error(f"run_iteration({index}) is within another iteration")
-        iteration = self.client.run_iteration(index, timeout=timeout)
+        iteration = self.client.run_iteration(index)
         self._has_failed, self._failed_index = True, index
         with iteration:
             self._has_failed, self._is_in_iteration = False, True
@@ -140,10 +144,12 @@ class TrainingState:
             raise
 
     def _skip_failed_iteration(self, timeout: float | None) -> None:
-        """Repeats it without passes, which pairs the processes again if all have stopped there."""
+        """Enters it again, which pairs the processes if all have stopped there."""
         if self._failed_index is not None and not self._is_in_iteration:
-            with append_hint(_JOIN_HINT), self.run_iteration(self._failed_index, timeout):
-                pass
+            seconds = self.client._timeout if timeout is None else timeout
+            with append_hint(_JOIN_HINT):
+                Iteration(self.client, self._failed_index, False, seconds).wait_for_ranks()
+            self._has_failed, self._failed_index = False, None
 
     def _check_pairing(self) -> None:
         if self._has_failed and self._has_peers:
@@ -153,7 +159,8 @@ class TrainingState:
             )
 
     def _take_vote(self, vote: _Vote, timeout: float | None = None) -> _Vote:
-        result = _Vote(*reduce_maximum(self.client, vote, timeout))
+        index = None if vote.is_not_training else self._trainer_step
+        result = _Vote(*reduce_maximum(self.client, vote, timeout, index))
         if result.activity == _Activity.TRAINING and result.is_not_training:
             raise Error(f"only some processes have begun a training pass; {_JOIN_HINT}")
         return result
@@ -164,6 +171,14 @@ class TrainingState:
         trainable_layer = next(filter(self._experts.is_trainable, layers), len(layers))
         count = len(layers) - (layer if has_input_gradient else trainable_layer)
         result = self._take_vote(_Vote(_Activity.TRAINING, False, trainable_layer in layers, count))
+        # With frozen experts, a token's output and gradient do not depend on the others' batches.
+        has_index = self._is_in_iteration or self._trainer_step is not None
+        if result.has_trainable_experts and self._has_peers and not has_index:
+            raise InvalidArgument(
+                "several processes train experts, so a pass must name its batch, or a process that "
+                "skips one would pair with other batches; run each batch within "
+                "`with model.expert_parallelism.run_iteration(index)`"
+            )
         self.has_trained_experts |= bool(result.has_trainable_experts)
         self._first_recorded_layer = len(layers) - result.recorded_layer_count
 

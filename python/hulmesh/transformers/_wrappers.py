@@ -97,6 +97,15 @@ def _is_called_by_trainer() -> bool:
     return any(frame.f_globals.get("__name__") == "transformers.trainer" for frame, _ in frames)
 
 
+def find_trainer_step() -> int | None:
+    """Returns the count of optimizer steps of the Trainer that is the caller, if there is one."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        is_trainer = frame.f_globals.get("__name__") == "transformers.trainer"
+        if is_trainer and hasattr(trainer := frame.f_locals.get("self"), "state"):
+            return trainer.state.global_step
+    return None
+
+
 def _check_expert_keys(module: Any, state_dict: Mapping[str, Any], prefix: str) -> None:
     """Raises if Trainer loads another process's experts in place of trainable local ones."""
     parameters = dict(module.local_experts.named_parameters(f"{prefix}local_experts"))

@@ -169,6 +169,7 @@ def parallelize(
         state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
         if not state_dir and group is None and size > 1:
             group = create_process_group()
+            launch_id = launch_id or get_launch_id(group)
         weights = open_versioned_weights(
             source, modules, model_id, version_directory, version, get_store(group)
         )

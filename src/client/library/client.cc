@@ -242,6 +242,13 @@ std::vector<int> Client::Synchronize(std::optional<Timeout> timeout) {
   return core_->Synchronize(timeout);
 }
 
+std::vector<int> Client::GetIterationLostRanks() const {
+  core_->RequireOwnProcess();
+  if (GetRanks().empty()) return {};
+  const std::vector<MachineId> ranks = core_->GetDriver().GetIterationLostRanks().ToVector();
+  return {ranks.begin(), ranks.end()};
+}
+
 DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepOptions& options) {
   DispatchHandle handle = SubmitDispatch(batches, options);
   std::ignore = handle.ShareReceived();

@@ -19,6 +19,18 @@ RankLost MakeRankLost(const GroupDescription& group, StepId step) {
                               MachineSet(group.session.ranks).ToString(), step));
 }
 
+// Both types have the same enumerators.
+CallRole ConvertRole(const StepOptions& options, bool has_work) {
+  static_assert(static_cast<int>(StepRole::kIterationCommit) ==
+                static_cast<int>(CallRole::kIterationCommit));
+  Require(options.role == StepRole::kOrdinary ||
+              (options.role <= StepRole::kIterationCommit && !has_work && options.layer == 0 &&
+               options.label.value_or(UINT64_MAX) < UINT64_MAX),
+          "role={} needs an exchange without batches, with layer=0 and a label below 2^64 - 1",
+          static_cast<int>(options.role));
+  return static_cast<CallRole>(options.role);
+}
+
 }  // namespace
 
 std::shared_ptr<ClientCore> ClientCore::Connect(const StateDirectory& state_directory,
@@ -39,7 +51,7 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
       check_interrupt_(options.check_interrupt),
       group_(DescribeGroup(state_directory, options)),
       requests_(state_directory),
-      worker_calls_(options.model_id),
+      worker_calls_(group_.session.client.GetModelKey()),
       connections_(group_, options.io_thread_count,
                    std::bind_front(&ClientCore::HandleEvents, this)),
       experts_(group_, options, connections_, worker_calls_),
@@ -70,7 +82,6 @@ void ClientCore::Start(TimePoint deadline) {
   });
   driver_->Inspect([&](const ClientSession& session) {
     if (session.GetFatalError()) std::rethrow_exception(session.GetFatalError());
-    if (!session.GetDeferral().empty()) throw ClientRejected(session.GetDeferral());
     Require<Unavailable>(
         session.IsConnected(), "no node of ranks={} was serving within the timeout ({})",
         MachineSet(group_.session.ranks).ToString(), session.DescribeConnections());
@@ -160,7 +171,7 @@ StepPointer ClientCore::CreateStep(const StepOptions& options, Timeout timeout) 
   auto step = std::make_shared<ClientStep>();
   const bool has_valid_layer = options.layer >= 0 && options.layer < group_.settings.layer_count;
   step->description = {.layer = static_cast<std::uint16_t>(has_valid_layer ? options.layer : 0),
-                       .label = options.label,
+                       .label = options.label.value_or(0),
                        .timeout = ConvertTimeout(timeout)};
   return step;
 }
@@ -183,6 +194,9 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
             "dispatch needs a cluster with --expert-mode client; this one is builtin");
     Require(!is_two_call || group_.session.is_durable,
             "dispatch needs a durable client; this one can only exchange and submit");
+    if (is_two_call && group_.session.HasPeers()) RequireTermIdentity(options);
+    step->description.role = ConvertRole(options, is_two_call || !batches.empty());
+    step->description.min_rank_count = options.min_rank_count;
     RequireWindowSpace();
     step->AssignBatches(group_, batches, options);
   } catch (const std::exception& error) {
@@ -194,6 +208,20 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
     session.AddCall(step, now);
   });
   return step;
+}
+
+void ClientCore::RequireTermIdentity(const StepOptions& options) {
+  const bool has_model_id = GetDriver().Inspect(
+      [](const ClientSession& session) { return !session.GetModelId().empty(); });
+  Require(
+      has_model_id,
+      "with peers, a dispatch or a trainable exchange needs a model_id, since it adds the terms "
+      "of several clients; connect all of them with the same model_id");
+  Require(
+      options.label.has_value(),
+      "with peers, a dispatch or a trainable exchange must name its batch, or a rank that skips "
+      "one would get the terms of another; pass the batch's index as label, or call it within "
+      "run_iteration(index)");
 }
 
 void ClientCore::RequireWindowSpace() {

@@ -69,6 +69,9 @@ class ClientCore {
   void Stop();
   void HandleEvents(std::size_t connection, ConnectionEvents& events);
   [[nodiscard]] StepPointer CreateStep(const StepOptions& options, Timeout timeout) const;
+  // A caller computes its terms with the weights that it has at that point of its program. A worker
+  // has those of its model id at any point, so a one-call step needs no label.
+  void RequireTermIdentity(const StepOptions& options);
   void RequireWindowSpace();
   void RecordFailedCall(const ClientStep& step);  // With the lock of the session.
   // Returns the open handles before the call `end_serial`, of this thread or of all.

@@ -124,6 +124,7 @@ class ClientTest : public testing::Test {
         std::async(std::launch::async, [&] { client_.emplace(state.GetRoot(), options); });
     for (int rank = 0; rank < kRankCount; ++rank) nodes_[rank].emplace(listeners_[rank]);
     const auto attach = nodes_[1]->Receive<Attach>();
+    model_hash_ = HashModelId(attach.client.GetModelKey());
     nodes_[1]->Send(AttachReply{attach.attach_number, AttachStatus::kActive, kJob});
     for (int rank = 0; rank < kRankCount; ++rank) {
       nodes_[rank]->Send(RankState{kJob, attach.attach_number, RankStatus::kActive});
@@ -149,7 +150,7 @@ class ClientTest : public testing::Test {
                                      .is_two_call = dispatch_index.has_value(),
                                      .slots = std::move(slots),
                                      .row = one_row_,
-                                     .model_hash = HashModelId("")});
+                                     .model_hash = model_hash_});
     if (!dispatch_index) nodes_[rank]->Send(ExpertBatchEnd{});
   }
   [[nodiscard]] std::array<TokenBatch, 1> MakeBatches(std::span<std::uint16_t> output = {}) const {
@@ -199,6 +200,7 @@ class ClientTest : public testing::Test {
   std::vector<FileDescriptor> listeners_;
   std::array<std::optional<ScriptedConnection>, kRankCount> nodes_;
   std::optional<Client> client_;
+  std::uint64_t model_hash_ = 0;
 };
 
 void CopyRows(const ExpertBatch& batch) {
@@ -427,12 +429,12 @@ TEST_F(ClientTest, RunsRequestsOfSeveralReadsAsOneBatchAtItsEndOrAtALoad) {
     nodes_[0]->Send(ExpertRequest{.request_id = 5,
                                   .slots = {{0, 1, 1}, {1, 0, 2}},
                                   .row = one_row_,
-                                  .model_hash = HashModelId("")});
+                                  .model_hash = model_hash_});
     // The refusal shows that the client has read the first request, whose memory is then reused.
     SendRequest(0, 9, {{0, 0, 1}}, /*dispatch_index=*/7);
     EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().request_id, 9U);
     nodes_[0]->Send(ExpertRequest{
-        .request_id = 6, .slots = {{0, 1, 1}}, .row = two_row_, .model_hash = HashModelId("")});
+        .request_id = 6, .slots = {{0, 1, 1}}, .row = two_row_, .model_hash = model_hash_});
     is_load ? nodes_[0]->Send(LoadExperts{2, true, {{0, 1}}}) : nodes_[0]->Send(ExpertBatchEnd{});
     EXPECT_THAT(
         nodes_[0]->Receive<ExpertReply>().terms,
@@ -480,7 +482,7 @@ TEST_P(FullRingTest, KeepsTermsAndServesOtherRankWhileNodeDoesNotRead) {
     nodes_[rank]->Send(ExpertRequest{.request_id = request_id,
                                      .slots = {{0, expert, 1}, {1, expert, 2}},
                                      .row = MakeRow(kOne + request_id, hidden_size_),
-                                     .model_hash = HashModelId("")});
+                                     .model_hash = model_hash_});
   };
   for (std::uint16_t request_id = 0; request_id < kRequestCount; ++request_id) {
     send_request(0, request_id);
@@ -518,7 +520,7 @@ TEST_F(ClientTest, KeepsRowsThatExceedTheRingWhileItsExpertBlocks) {
     nodes_[0]->Send(ExpertRequest{.request_id = request_id,
                                   .slots = {{0, static_cast<ExpertId>(request_id % 2), 1}},
                                   .row = MakeRow(kOne + request_id, hidden_size_),
-                                  .model_hash = HashModelId("")});
+                                  .model_hash = model_hash_});
     if (request_id % 100 == 99) nodes_[0]->Send(ExpertBatchEnd{});
   }
   may_return.count_down();

@@ -4,9 +4,6 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <filesystem>
-
 #include "client/library/cluster_requests.h"
 #include "protocol/limits.h"
 
@@ -50,42 +47,10 @@ MachineSet ConvertRanks(const std::vector<int>& ranks, const char* name, int mac
   return machines;
 }
 
-std::string GetVariable(const char* name) {
-  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return value == nullptr ? "" : value;
-}
-
-// Returns the ids that the launchers have given this process, as described at kLaunchMarker.
-std::vector<std::string> ListLaunchIds() {
-  std::vector<std::string> ids;
-  // A hash has a bounded length.
-  const auto add_id = [&](const std::string& name, const auto&... values) {
-    if ((values.empty() && ...)) return;
-    ids.push_back(fmt::format("{}={:016x}", name, HashBytes(Encode(values...))));
-  };
-  const std::string run_id = GetVariable("TORCHELASTIC_RUN_ID");
-  const bool has_default_run_id = run_id == "none";
-  // Each agent of torchrun counts its own restarts, and has its own directory for each attempt.
-  const std::filesystem::path error_file =
-      has_default_run_id ? GetVariable("TORCHELASTIC_ERROR_FILE") : "";
-  add_id(fmt::format("agent{}", std::strtoul(GetVariable("GROUP_RANK").c_str(), nullptr, 10)),
-         GetVariable("TORCHELASTIC_RESTART_COUNT"),
-         error_file.parent_path().parent_path().string());
-  add_id("run", run_id, has_default_run_id ? GetVariable("MASTER_PORT") : "");
-  if (!run_id.empty() && !has_default_run_id) return ids;
-  add_id("slurm", GetVariable("SLURM_JOB_ID"), GetVariable("SLURM_RESTART_COUNT"));
-  // Slurm has a namespace for each `srun`, and a launch may use one for each host.
-  const std::string pmix_namespace = GetVariable("PMIX_NAMESPACE");
-  if (run_id.empty() && !pmix_namespace.starts_with("slurm.")) add_id("pmix", pmix_namespace);
-  return ids;
-}
-
 std::string DescribeProcess() {
   utsname system{};
   uname(&system);
-  const std::vector<std::string> launch_ids = ListLaunchIds();
-  return fmt::format("process {} on {}{}{}", getpid(), system.nodename,
-                     launch_ids.empty() ? "" : kLaunchMarker, fmt::join(launch_ids, " "));
+  return fmt::format("process {} on {}", getpid(), system.nodename);
 }
 
 ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOptions& options) {
@@ -146,9 +111,17 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
           "job of their own",
           world.ToString(), ranks.ToString());
 
+  const std::string launch_id = options.launch_id.empty() ? FindLaunchId() : options.launch_id;
+  Require(ranks == world || !launch_id.empty(),
+          "world={} has ranks of other clients, so this client needs the id of its launch, or it "
+          "could pair with a process of another; pass launch_id, set HULMESH_LAUNCH_ID or give "
+          "torchrun an --rdzv-id, with one value for all processes and a new one for each launch",
+          world.ToString());
+
   // A client that owns its whole world has nobody to agree with, and must not collide with another.
   const std::uint64_t group =
-      ranks == world ? GenerateId() : HashBytes(Encode(world.ToVector(), options.group_name));
+      ranks == world ? GenerateId()
+                     : HashBytes(Encode(world.ToVector(), options.group_name, launch_id));
   const std::vector<MachineId> sorted_ranks = ranks.ToVector();
   return {.settings = settings,
           .ranks{sorted_ranks.begin(), sorted_ranks.end()},

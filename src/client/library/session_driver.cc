@@ -204,6 +204,11 @@ void SessionDriver::HandleCallRetired(const CallPointer& call) {
     if (step->ranks[index].state == CallRank::State::kUnsent) continue;
     std::ignore = connections_[index].CollectDispatch(step->id->index);
   }
+  if (step->outcome && step->outcome->IsCommitted()) {
+    if (step->description.role == CallRole::kIterationEntry) iteration_lost_ranks_ = {};
+    iteration_lost_ranks_ =
+        iteration_lost_ranks_ | (group_.session.world - step->outcome->ranks.ToSet());
+  }
   if (step->error || step->is_discarded) return;
   const MachineSet lost_ranks = group_.session.world - step->outcome.value().ranks.ToSet();
   if (!lost_ranks.IsEmpty()) lost_ranks_ = lost_ranks_ | lost_ranks;
@@ -217,6 +222,11 @@ void SessionDriver::HandleCallRetired(const CallPointer& call) {
       refused_steps_.erase(std::prev(refused_steps_.end()));
     refused_steps_.emplace(step->serial, step);
   }
+}
+
+MachineSet SessionDriver::GetIterationLostRanks() {
+  const std::lock_guard lock(mutex_);
+  return iteration_lost_ranks_;
 }
 
 void SessionDriver::ForgetStep(const ClientStep& step) {

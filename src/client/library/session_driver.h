@@ -58,6 +58,9 @@ class SessionDriver final : private SessionHost {
   // its wake-up. Measurements: journal/time-decode.md.
   void PollUntil(TimePoint deadline, const ClientCall& call, bool ClientCall::*flag);
 
+  // As Client::GetIterationLostRanks.
+  [[nodiscard]] MachineSet GetIterationLostRanks();
+
   // The next four must be called from the function of Update.
   void DiscardStep(ClientStep& step);
   // The caller has been told all that `step` has to report.
@@ -114,6 +117,7 @@ class SessionDriver final : private SessionHost {
   std::map<std::uint64_t, StepId> lost_steps_;  // By serial, as is the next.
   std::map<std::uint64_t, StepPointer> refused_steps_;
   MachineSet lost_ranks_;
+  MachineSet iteration_lost_ranks_;
 
   Time wakeup_time_ = kNever;
   std::condition_variable_any has_earlier_wakeup_;

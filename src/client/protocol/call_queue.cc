@@ -28,13 +28,16 @@ FailureKind ConvertFailureCode(FailureCode code) {
                 static_cast<int>(FailureCode::kRejected));
   static_assert(static_cast<int>(FailureKind::kAbandoned) ==
                 static_cast<int>(FailureCode::kAbandoned));
-  return static_cast<FailureKind>(code);
+  return code == FailureCode::kOutdatedIteration ? FailureKind::kMismatch
+                                                 : static_cast<FailureKind>(code);
 }
 
 StepFailed MakeStepFailed(const Failure& failure, StepId step) {
+  const bool has_iteration = failure.code == FailureCode::kOutdatedIteration;
   return {step == kNoStep ? fmt::format("the step fails: {}", failure.message)
                           : fmt::format("step {} failed: {}", step, failure.message),
-          step, ConvertFailureCode(failure.code), failure.minimum_label};
+          step, ConvertFailureCode(failure.code), has_iteration ? 0 : failure.minimum_label,
+          has_iteration ? failure.minimum_label : 0};
 }
 
 ResultExpired MakeExpiredError(const CallId& call) {

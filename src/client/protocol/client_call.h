@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/client_messages.h"
 #include "protocol/cluster_status.h"
-#include "protocol/outcome.h"
 
 namespace hulmesh {
 
@@ -24,6 +24,8 @@ struct CallDescription {
   std::size_t byte_count = 0;  // Its share of kWindowBytes.
   // If not empty, the call only fails its step, and the caller has had its exception.
   std::string rejection;
+  CallRole role = CallRole::kOrdinary;
+  std::uint16_t min_rank_count = 0;
 };
 
 // One rank's part of a call.

@@ -211,7 +211,9 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
       .needs_join = has_peers_ && numbering_.NeedsJoin(),
       .open_call_count = call->open_call_count_,
       .min_start_position = calls_.GetMinStartPosition(),
-      .has_high_priority = options_.has_high_priority};
+      .has_high_priority = options_.has_high_priority,
+      .role = description.role,
+      .min_rank_count = description.min_rank_count};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
     if (can_send(index)) {

@@ -119,8 +119,6 @@ class ClientSession {
   [[nodiscard]] bool AreAllRanksConnected() const { return ranks_.AreAllWelcomed(); }
   // Returns ClientRejected, or Unavailable if no node accepted the first connections; or null.
   [[nodiscard]] std::exception_ptr GetFatalError() const { return ranks_.GetFatalError(); }
-  // Returns why the root does not admit the client yet, or an empty string.
-  [[nodiscard]] const std::string& GetDeferral() const { return ranks_.GetDeferral(); }
   // Returns 0 before the first Welcome.
   [[nodiscard]] ClusterId GetClusterId() const { return ranks_.GetClusterId(); }
   // Says which ranks are not connected and why, for error messages.

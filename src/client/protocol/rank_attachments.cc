@@ -161,11 +161,6 @@ void RankAttachments::RepeatAttach(Time now) {
 
 bool RankAttachments::HandleAttachReply(const AttachReply& reply) {
   if (!request_ || reply.attach_number != attach_number_) return false;
-  if (reply.status == AttachStatus::kDeferred) {
-    deferral_ = reply.error;
-    return false;
-  }
-  deferral_.clear();
   request_.reset();
   if (reply.status == AttachStatus::kRejected) {
     Reject(reply.error);

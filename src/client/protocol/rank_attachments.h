@@ -75,7 +75,6 @@ class RankAttachments {
   [[nodiscard]] bool AreAllWelcomed() const { return closed_count_ + awaited_welcome_count_ == 0; }
   [[nodiscard]] bool HasOpenConnection() const { return closed_count_ < ranks_.size(); }
   [[nodiscard]] std::exception_ptr GetFatalError() const { return fatal_error_; }
-  [[nodiscard]] const std::string& GetDeferral() const { return deferral_; }
   [[nodiscard]] ClusterId GetClusterId() const { return cluster_; }
   [[nodiscard]] std::string Describe() const;
 
@@ -131,7 +130,6 @@ class RankAttachments {
   bool is_connected_ = false;
   bool is_stopped_ = false;
   std::string last_error_;
-  std::string deferral_;
   std::exception_ptr fatal_error_;
 };
 

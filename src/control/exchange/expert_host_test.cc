@@ -100,7 +100,7 @@ TEST_F(ExpertHostTest, RetainedRequestAnswersNoTokenOfALaterStartOfTheJob) {
   StartCall(0, MakeSubmit({0, -1}));
   GetExchange(0).DropSource({kJob, 0});
   RunNextEpoch();
-  ApplyEntry(JobStarted{kJob});
+  ApplyEntry(JobStarted{kJob, kModelId});
   Submit submit = MakeSubmit({0, -1});
   submit.weights[0] = 5;
   StartCall(0, submit);

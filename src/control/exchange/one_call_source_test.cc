@@ -131,7 +131,9 @@ TEST_F(OneCallSourceTest, RefusesExpertWhoseLoadFailed) {
 }
 
 TEST_F(OneCallSourceTest, FailsCallThatReachesAnOwnerThatTheJobHasNotAccepted) {
-  StartWorkers({1, 2, 1});
+  StartWorkers({1}, "");
+  ApplyEntry(JobStarted{kJob, registry.workers.GetWorker(1).client.GetModelKey()});
+  StartWorkers({3, 1, 2}, "");
   StartCall(0, MakeSubmit({0, -1}));
   EXPECT_EQ(GetFailure().code, FailureCode::kOwnerChange);
   EXPECT_THAT(machines[1].requests, IsEmpty());
@@ -446,7 +448,7 @@ TEST_F(OneCallSourceTest, GivesNoAnswerOfADroppedSourceToItsSuccessor) {
   StartWorkers({1, 3});
   StartCall(0, MakeSubmit({0, -1}));
   GetExchange(0).DropSource(kCall);
-  ApplyEntry(JobStarted{kJob});
+  ApplyEntry(JobStarted{kJob, kModelId});
   StartCall(0, MakeSubmit({1, -1}));
   AnswerRequests({1, 3});
   ExpectResult({0, 3});

@@ -1,5 +1,6 @@
 #include "control/exchange/source_tracker.h"
 
+#include "protocol/model_mismatch.h"
 #include "routing/route.h"
 
 namespace hulmesh {
@@ -151,18 +152,18 @@ void SourceTracker::HandleEvent(std::size_t /*shard_index*/,
 Failure SourceTracker::DescribeWorkerConflict(const UnavailableSlots& answer) const {
   const MachineId host = answer.host;
   const ClientDescription& worker = context_.registry.workers.GetWorker(host).client;
-  if (answer.reason == UnavailableReason::kOwnerChanged) {
+  const Job* job = context_.registry.jobs.FindJob(tag_.job);
+  const std::string model_key = job != nullptr && job->start ? job->start->model_id : "";
+  if (answer.reason == UnavailableReason::kOwnerChanged && IsUnnamedModel(model_key)) {
     return {FailureCode::kOwnerChange,
             fmt::format("the worker of rank={} was replaced by one that may have other weights "
                         "({}); workers that connect with the same model_id fail no step",
                         host, worker.process)};
   }
-  const Job* job = context_.registry.jobs.FindJob(tag_.job);
-  return {FailureCode::kModelMismatch,
-          fmt::format("the worker of rank={} ({}) has model_id='{}', but the job runs with "
-                      "model_id='{}', and no replica has that",
-                      host, worker.process, worker.model_id,
-                      job != nullptr && job->start ? job->start->model_id : "")};
+  Failure failure = MakeModelMismatch(worker, "the job", model_key);
+  failure.message.insert(0,
+                         fmt::format("no replica can replace the worker of rank={}, since ", host));
+  return failure;
 }
 
 bool SourceTracker::NeedsPoll() const {

@@ -136,6 +136,7 @@ class ExchangeCluster {
   static constexpr ConnectionId kCaller = 1;
   static constexpr ConnectionId kWorker = 2;
   static constexpr JobId kJob = 1;
+  static constexpr const char* kModelId = "model";
   static constexpr int kMachineCount = 8;
   static constexpr std::array kShape{kMachineCount, 1, 1};
 
@@ -155,7 +156,7 @@ class ExchangeCluster {
     const MachineRanges world(MachineSet::MakeFull(kMachineCount));
     ApplyEntry(JobCreated{kJob, 1, world});
     ApplyEntry(ClientAttached{kJob, {.id = 1}, 1, world, world});
-    ApplyEntry(JobStarted{kJob});
+    ApplyEntry(JobStarted{kJob, kModelId});
   }
 
   [[nodiscard]] static MachineRanges MakeRanges(MachineId machine) {
@@ -201,7 +202,7 @@ class ExchangeCluster {
   }
 
   // Attaches a new client as the machine's worker, which has not yet answered its LoadExperts.
-  void AttachWorker(MachineId machine, const std::string& model_id = {}) {
+  void AttachWorker(MachineId machine, const std::string& model_id = kModelId) {
     GetExchange(machine).SetWorker(0);
     registry.workers.AttachWorker({.id = ++registry.position, .model_id = model_id},
                                   MakeRanges(machine).ToSet(), registry.position);
@@ -226,7 +227,8 @@ class ExchangeCluster {
     GetExchange(machine).HandleExpertsLoaded(kWorker,
                                              {machines[machine].loads.back().request_id, error});
   }
-  void StartWorkers(std::initializer_list<MachineId> hosts, const std::string& model_id = {}) {
+  void StartWorkers(std::initializer_list<MachineId> hosts,
+                    const std::string& model_id = kModelId) {
     for (const MachineId host : hosts) {
       AttachWorker(host, model_id);
       ConfirmLoad(host);

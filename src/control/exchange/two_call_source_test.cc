@@ -123,7 +123,7 @@ TEST_F(TwoCallSourceTest, RefusesSlotOfADiscardedHandle) {
 
 TEST_F(TwoCallSourceTest, DiscardsHeldTokensOfAnEarlierStart) {
   GetExchange(0).DropSource(kCall);
-  ApplyEntry(JobStarted{kJob});
+  ApplyEntry(JobStarted{kJob, kModelId});
   StartCall(0, MakeSubmit({1, 0}, /*is_two_call=*/true));
   SubmitAtHosts();
   PassBarrier();

@@ -19,7 +19,6 @@ void WorkerManager::SetWorker(ConnectionId connection) {
   } else {
     worker_ = Worker{connection, record.client.id};
   }
-  worker_->change_position = record.change_position;
   worker_->attach_time = context_.now;
   has_had_worker_ = true;
   HandleRegistryChanged();
@@ -139,9 +138,8 @@ WorkerSnapshot WorkerManager::MakeSnapshot() const {
   if (!worker_) return snapshot;
   snapshot.connection = worker_->connection;
   snapshot.client = worker_->client;
-  snapshot.model_hash = HashModelId(record.client.model_id);
-  // An id names the weights, so `model_hash` decides, whatever the predecessor had.
-  if (record.client.model_id.empty()) snapshot.change_position = worker_->change_position;
+  snapshot.model_hash = HashModelId(record.client.GetModelKey());
+  if (record.client.model_id.empty()) snapshot.change_position = record.attach_position;
   snapshot.attach_time = worker_->attach_time;
   snapshot.is_loading = worker_->loader.IsLoading();
   snapshot.holds_current_experts = worker_->loader.HoldsCurrentExperts();

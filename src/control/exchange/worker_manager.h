@@ -37,7 +37,6 @@ class WorkerManager {
   struct Worker {
     ConnectionId connection = 0;
     ClientId client = 0;
-    LogPosition change_position = 0;
     ExpertLoader loader;
     Time attach_time{};
   };

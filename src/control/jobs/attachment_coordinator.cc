@@ -1,7 +1,6 @@
 #include "control/jobs/attachment_coordinator.h"
 
 #include <map>
-#include <sstream>
 #include <tuple>
 
 #include "protocol/limits.h"
@@ -22,30 +21,6 @@ bool HasConnectedRank(const Job& job, ClientId owner, const ClientAttached& entr
   });
 }
 
-// Returns the values of the client's launch ids by their names.
-std::map<std::string, std::string> ParseLaunchIds(const ClientDescription& client) {
-  std::map<std::string, std::string> ids;
-  const std::size_t position = client.process.find(kLaunchMarker);
-  if (position == std::string::npos) return ids;
-  std::istringstream text(client.process.substr(position + kLaunchMarker.size()));
-  for (std::string name, value; std::getline(text >> std::ws, name, '=') >> value;)
-    ids[name] = value;
-  return ids;
-}
-
-// True if `job` has a live client that another launch than that of `client` has started.
-bool HasOtherLaunch(const Job& job, const ClientDescription& client) {
-  const std::map<std::string, std::string> ids = ParseLaunchIds(client);
-  const auto is_other_id = [&](const auto& id) {
-    return ids.contains(id.first) && ids.at(id.first) != id.second;
-  };
-  return !ids.empty() && std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
-    return job.IsLive(rank) &&
-           std::ranges::any_of(ParseLaunchIds(job.FindClient(rank.client)->description),
-                               is_other_id);
-  });
-}
-
 // For a client with peers whose job has ended, or has been superseded by `job`.
 bool CanEnterNextJob(const Registry& state, const Job* job, const Attach& attach) {
   const auto has_other_owner = [&](const JobRank& rank) {
@@ -53,8 +28,7 @@ bool CanEnterNextJob(const Registry& state, const Job* job, const Attach& attach
            attach.owned_ranks.Contains(rank.rank);
   };
   return !state.jobs.abandoned_calls.IsReplaced(attach.job, attach.client.id) &&
-         (job == nullptr || (std::ranges::none_of(job->ranks, has_other_owner) &&
-                             !HasOtherLaunch(*job, attach.client)));
+         (job == nullptr || std::ranges::none_of(job->ranks, has_other_owner));
 }
 
 // Returns the end of the calls that the client's nodes had got when they welcomed it. Their
@@ -214,9 +188,7 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
       client != nullptr && attach.job != job->id && attach.attach_number > client->attach_number;
   if (attach.job != 0 && (client == nullptr || is_in_unknown_job)) {
     Require(attach.owned_ranks == attach.world || CanEnterNextJob(state, job, attach),
-            "this client was replaced: another process has its ranks, or another launch has "
-            "followed its job={}",
-            attach.job);
+            "this client was replaced: another process has taken its ranks of job={}", attach.job);
     Require(!attach.client.has_fixed_placement ||
                 recorded_.placements.GetChangePosition() <= attach.connect_position,
             "this client needs a fixed placement, but the cluster's placement has changed since "
@@ -235,24 +207,6 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
     return {attach.attach_number,
             client->was_admitted_as_joiner ? AttachStatus::kJoining : AttachStatus::kActive,
             job->id};
-  }
-  if (const MachineSet peers =
-          state.workers.FindConflictingWorkers(attach.client, attach.connected_ranks.ToSet());
-      !peers.IsEmpty()) {
-    // In a restart of all workers, the old ones may be about to leave, so a new one waits. A first
-    // request can also be a repetition of one that is recorded.
-    const bool is_new =
-        attach.attach_number == 1 &&
-        std::ranges::none_of(attach.connected_ranks.ToSet().ToVector(), [&](MachineId machine) {
-          return state.workers.GetWorker(machine).client.id == attach.client.id;
-        });
-    return {attach.attach_number, is_new ? AttachStatus::kDeferred : AttachStatus::kRejected, 0,
-            fmt::format("the worker of ranks={} cannot serve beside that of ranks={} ({}): one of "
-                        "them replaces a former peer of the other, and without a model_id their "
-                        "weights may differ; pass the same model_id to all workers, or restart "
-                        "them all",
-                        attach.owned_ranks.ToSet().ToString(), peers.ToString(),
-                        state.workers.GetWorker(peers.ToVector().front()).client.process)};
   }
   ClientAttached entry{0,
                        attach.client,
@@ -298,8 +252,7 @@ ClientAttached AttachmentCoordinator::AdmitNewClient(const Attach& attach, Clien
               owner->description.process);
     }
   }
-  // A rank that one launch has never connected is no late rank of it in the next launch.
-  entry.is_joining = has_live_peer && (entry.is_joining || HasOtherLaunch(*job, attach.client));
+  entry.is_joining &= has_live_peer;
   if (entry.is_joining) entry.next_index = GetFirstUnusedIndex(*job, attach);
   entry.job = has_live_peer ? job->id : CreateJob(attach);
   return entry;

@@ -26,6 +26,22 @@ bool HasAbsentClient(const Job& job) {
   return !clients.empty();
 }
 
+// Returns why a finished call of `ranks` must not commit, if it enters or commits an iteration.
+std::optional<Failure> FindIterationFailure(const JobTable& jobs, const Job& job,
+                                            const CallShape& shape, const MachineSet& ranks) {
+  if (shape.role == CallRole::kOrdinary) return std::nullopt;
+  if (const std::uint64_t next_index = jobs.iterations.GetNextIndex(job);
+      shape.label < next_index) {
+    return Failure{FailureCode::kOutdatedIteration,
+                   fmt::format("the job has already committed iteration {}", next_index - 1),
+                   next_index};
+  }
+  if (ranks.GetCount() >= shape.min_rank_count) return std::nullopt;
+  return Failure{FailureCode::kRejected,
+                 fmt::format("ranks {} were lost, but the iteration needs {} ranks",
+                             (job.GetWorld() - ranks).ToString(), shape.min_rank_count)};
+}
+
 }  // namespace
 
 CallCoordinator::CallCoordinator(const ClusterConfig& config, LogProposal& proposal,
@@ -251,7 +267,7 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
   const bool follows_mismatch =
       job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
   if (needs_workers && model.mismatch &&
-      !(model.is_own && (follows_mismatch || call.submitted->shape->IsLabelComparison()))) {
+      !(model.is_own && (follows_mismatch || call.submitted->shape->IsIterationEntry()))) {
     // All callers have noticed the previous failure, so this one keeps its code.
     return AddFailure(job, call.layer, *model.mismatch, false);
   }
@@ -267,13 +283,17 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
 
 bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Time report_time) {
   const Registry& state = proposal_.GetState();
-  const std::uint16_t layer = report.shape.value_or(CallShape{}).layer;
+  const CallShape shape = report.shape.value_or(CallShape{});
+  const std::uint16_t layer = shape.layer;
+  if (std::optional<Failure> failure = FindIterationFailure(state.jobs, job, shape, report.ranks))
+    return ProposeFailure(job, layer, std::move(*failure), false);
   if (std::optional<std::string> cause = DescribeMissingSecondMachine(config_, state.members))
     return ProposeFailure(job, layer, {FailureCode::kTooFewMachines, std::move(*cause)}, false);
   commit_start_time_ = now_;
   StepTiming timing = report.timing;
   timing.AddElapsedTime(now_ - report_time);
-  timing.SetLabel(report.shape.value_or(CallShape{}).label);
+  timing.SetLabel(shape.label);
+  if (shape.role == CallRole::kIterationCommit) timing.flags |= StepTiming::kCommitsIteration;
   committing_calls_.emplace_back(report.call, now_ - std::chrono::microseconds(timing.total));
   proposal_.AddEntry(
       CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
@@ -301,7 +321,7 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
   Failure diagnosis =
       DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers, call.latest_answers);
   const bool is_open_ended = std::ranges::any_of(inquiry.answers, [](const auto& entry) {
-    return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
+    return entry.second.shape && entry.second.shape->IsOpenEnded();
   });
   call.awaited = is_open_ended ? "" : diagnosis.message;
   call.late_workers = FindLateWorkers(inquiry.answers);
@@ -363,7 +383,7 @@ bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
 
 bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
                                      bool is_consequence) {
-  if (failure.code != FailureCode::kMismatch) {
+  if (failure.code != FailureCode::kMismatch && failure.code != FailureCode::kOutdatedIteration) {
     if (is_consequence)
       failure.minimum_label = GetReports(job).calls[job.next_index].unnoticed_label;
     // With the code that it gets below, only a mismatch has a label.

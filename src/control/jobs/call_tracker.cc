@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "protocol/limits.h"
+#include "protocol/model_mismatch.h"
 
 namespace hulmesh {
 namespace {
@@ -14,10 +15,8 @@ std::optional<Failure> FindModelMismatch(const Job& job, ClientId client, bool i
   const ClientDescription& description = job.FindClient(client)->description;
   const std::string& model_id = job.start.value().model_id;
   const bool has_model = is_two_call ? !description.model_id.empty() : description.HasModel();
-  if (!has_model || description.model_id == model_id) return std::nullopt;
-  return Failure{FailureCode::kModelMismatch,
-                 fmt::format("{} has model_id='{}', but the job runs with model_id='{}'",
-                             description.process, description.model_id, model_id)};
+  if (!has_model || description.GetModelKey() == model_id) return std::nullopt;
+  return MakeModelMismatch(description, "the job", model_id);
 }
 
 }  // namespace
@@ -83,10 +82,12 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 submit.error_end_index,
                 submit.failed_end_index,
                 now_};
+  call.shape.role = submit.role;
+  call.shape.min_rank_count = submit.min_rank_count;
   call.unresolved_end_index = submit.unresolved_end_index;
   call.needs_join = submit.needs_join;
   call.token_count = submit.token_count;
-  call.needs_model = submit.token_count > 0 || !call.shape.IsLabelComparison();
+  call.needs_model = submit.token_count > 0 || !call.shape.IsIterationEntry();
   if (submit.is_two_call && !IsPaddingToken(submit.expert_ids)) call.shape.dtype = submit.dtype;
   SetTimeout(call, submit.timeout_milliseconds);
   call.allows_delay = submit.allows_delay && call.inquiry_timeout >= kMaxCommitDelay &&

@@ -24,11 +24,17 @@ struct CallShape {
   MachineId rank = 0;  // One rank that has this shape, for messages.
   // Two-call mode: that of the tokens, if there are any, since a rank receives one array.
   std::optional<DispatchDtype> dtype;
-  HULMESH_FIELDS(layer, is_two_call, label, rank, dtype)
+  CallRole role = CallRole::kOrdinary;
+  std::uint16_t min_rank_count = 0;  // The highest of the ranks' Submits; they need not agree.
+  HULMESH_FIELDS(layer, is_two_call, label, rank, dtype, role, min_rank_count)
 
-  // True for a step that only compares labels, such as the entry of an iteration. Different model
-  // ids must not fail it, since its kMismatch tells a rank that is behind which state to load.
-  [[nodiscard]] bool IsLabelComparison() const { return !is_two_call && label > kOpenEndedLabel; }
+  // Different model ids must not fail an entry, since its kOutdatedIteration tells a rank that is
+  // behind which state to load.
+  [[nodiscard]] bool IsIterationEntry() const { return role == CallRole::kIterationEntry; }
+  [[nodiscard]] bool IsOpenEnded() const {
+    return role == CallRole::kOrdinary ? label == kOpenEndedLabel
+                                       : role == CallRole::kIterationCommit;
+  }
 };
 
 // Returns a failure that names both shapes, unless they agree.

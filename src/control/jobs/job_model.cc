@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/model_mismatch.h"
+
 namespace hulmesh {
 namespace {
 
@@ -13,7 +15,7 @@ ClientsByModel ListOwnModels(const Job& job) {
   for (const JobRank& rank : job.ranks) {
     if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
     const ClientDescription& client = job.FindClient(rank.client)->description;
-    if (client.HasModel()) models.emplace(client.model_id, &client);
+    if (client.HasModel()) models.emplace(client.GetModelKey(), &client);
   }
   return models;
 }
@@ -22,7 +24,7 @@ ClientsByModel ListWorkerModels(const WorkerTable& workers) {
   ClientsByModel models;
   for (const MachineId machine : workers.GetAttachedMachines().ToVector()) {
     const ClientDescription& client = workers.GetWorker(machine).client;
-    models.emplace(client.model_id, &client);
+    models.emplace(client.GetModelKey(), &client);
   }
   return models;
 }
@@ -34,13 +36,7 @@ std::string FindLatestModel(const WorkerTable& workers, int machine_count) {
     const WorkerRecord& worker = workers.GetWorker(machine);
     if (worker.detach_position > latest->detach_position) latest = &worker;
   }
-  return latest->client.model_id;
-}
-
-std::string DescribeModel(const ClientDescription& client) {
-  return client.model_id.empty()
-             ? fmt::format("{} has no model_id", client.process)
-             : fmt::format("{} has model_id='{}'", client.process, client.model_id);
+  return latest->client.id == 0 ? "" : latest->client.GetModelKey();
 }
 
 }  // namespace
@@ -53,9 +49,8 @@ JobModel SelectJobModel(const Job& job, const WorkerTable& workers, int machine_
     return {.model_id = FindLatestModel(workers, machine_count), .is_guess = true};
   JobModel model{models.rbegin()->first, is_own};
   if (models.size() > 1) {
-    model.mismatch = {FailureCode::kModelMismatch,
-                      fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
-                                  DescribeModel(*models.rbegin()->second))};
+    const ClientDescription& other = *models.rbegin()->second;
+    model.mismatch = MakeModelMismatch(*models.begin()->second, other.process, model.model_id);
   }
   return model;
 }

@@ -46,7 +46,7 @@ void NonDurableStatus::AddStatus(ClusterStatus& status) const {
       if (!report.has_model_mismatch || !job->start || model.machines.IsEmpty()) continue;
       const WorkerRecord& worker =
           state_.registry.workers.GetWorker(model.machines.ToVector().front());
-      model.needs_all_experts |= worker.client.model_id == job->start->model_id;
+      model.needs_all_experts |= worker.client.GetModelKey() == job->start->model_id;
     }
     if (report.awaited.empty()) continue;
     JobStatus& job_status = *std::ranges::find(status.jobs, job->id, &JobStatus::job);

@@ -32,6 +32,7 @@ void ReportAggregator::AddContribution(Contribution contribution, Time now) {
                                                   std::move(*mismatch), true});
     }
     if (report.shape->dtype) call.shape = report.shape;
+    call.shape->min_rank_count = std::max(call.shape->min_rank_count, report.shape->min_rank_count);
   }
   PendingReport& pending = call.reports[static_cast<std::size_t>(report.kind)];
   std::erase_if(pending.contributions,

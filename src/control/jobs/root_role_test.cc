@@ -304,38 +304,16 @@ TEST_F(RootRoleTest, FailsTheFirstCallIfTheClientsHaveDifferentModels) {
               ::testing::AllOf(HasSubstr("'alpha'"), HasSubstr("'beta'")));
 }
 
-TEST_F(RootRoleTest, RecordsAnOwnerChangeOnlyForOtherWeights) {
-  Attach attach = MakeAttach(10, 0);
-  attach.client.model_id = "alpha";
-  SendAttach(attach);
-  attach.client.id = 20;
-  SendAttach(attach);
-  EXPECT_EQ(registry_.workers.GetWorker(0).change_position, 0);
-  SendAttach(MakeAttach(30, 0));
-  EXPECT_GT(registry_.workers.GetWorker(0).change_position, 0);
-}
-
-TEST_F(RootRoleTest, DefersAReplacementWithoutModelIdAndRejectsThePeerThatReturnsAfterIt) {
-  const auto send_without_id = [&](Attach attach) {
+TEST_F(RootRoleTest, StartsNoJobOfTwoWorkersWithoutModelId) {
+  JobId job = 0;
+  for (const MachineId rank : {0, 1}) {
+    Attach attach = MakeAttach(10 + rank, rank);
     attach.client.model_id.clear();
-    attach.world = attach.owned_ranks;
-    attach.group = attach.client.id;
-    return SendAttach(attach);
-  };
-  send_without_id(MakeAttach(10, 0));
-  const JobId job = send_without_id(MakeAttach(11, 1)).job;
-  const AttachReply reply = send_without_id(MakeAttach(20, 0));
-  EXPECT_EQ(reply.status, AttachStatus::kDeferred);
-  EXPECT_THAT(reply.error, ::testing::AllOf(HasSubstr("process 11"), HasSubstr("model_id")));
-  EXPECT_EQ(registry_.workers.GetWorker(0).client.id, 10);
-  BeginEpoch({0, 2, 3});
-  EXPECT_EQ(send_without_id(MakeAttach(20, 0)).status, AttachStatus::kActive);
-  BeginEpoch({0, 1, 2, 3});
-  EXPECT_EQ(send_without_id(MakeReturn(11, 1, job, 0)).status, AttachStatus::kRejected);
-  root_->HandleMessage(1, RankDetachment{job, 11, 1, 0, 0, /*has_client_left=*/true});
-  RecordEntries();
-  EXPECT_EQ(send_without_id(MakeAttach(11, 1)).status, AttachStatus::kRejected);
-  EXPECT_EQ(send_without_id(MakeAttach(21, 1)).status, AttachStatus::kActive);
+    job = SendAttach(attach).job;
+  }
+  const Failure failure = SendReport(job, ReportKind::kSubmitted).at(0).failure.value();
+  EXPECT_EQ(failure.code, FailureCode::kModelMismatch);
+  EXPECT_THAT(failure.message, HasSubstr("pass the same model_id"));
 }
 
 TEST_F(RootRoleTest, FailsAStepThatHasOnlyOneMachineLeft) {
@@ -405,19 +383,6 @@ TEST_F(RootRoleTest, AbandonsTheLaterCallsOfEachReplacedClientUntilTheOutcomesEx
   registry_.ApplyEntry(ServingTimeAdvanced{1});
   EXPECT_FALSE(abandoned.IsReplaced(job, 11));
   EXPECT_EQ(abandoned.GetForgottenEndStep(), 5);
-}
-
-TEST_F(RootRoleTest, AdmitsAnAwaitedRankAsAJoinerOnlyFromAnotherLaunch) {
-  const auto attach_in_launch = [&](ClientId client, MachineId rank, const char* launch_id) {
-    Attach attach = MakeAttach(client, rank);
-    attach.group = client / 10;
-    attach.client.process += fmt::format("{}run={}", kLaunchMarker, launch_id);
-    return SendAttach(attach).status;
-  };
-  attach_in_launch(10, 0, "a");
-  EXPECT_EQ(attach_in_launch(11, 1, "a"), AttachStatus::kActive);
-  attach_in_launch(20, 0, "a");
-  EXPECT_EQ(attach_in_launch(21, 1, "b"), AttachStatus::kJoining);
 }
 
 TEST_F(RootRoleTest, ReadmitsAClientWithALongQueueOfCalls) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <map>
-#include <string_view>
+#include <string>
 
 namespace hulmesh {
 namespace {
@@ -17,11 +17,11 @@ bool HostsAllExperts(const Placement& placement, const MachineSet& machines) {
 }
 
 // Groups the machines by the model of their latest worker.
-std::map<std::string_view, HostGroup> GroupHostsByModel(const WorkerTable& workers) {
-  std::map<std::string_view, HostGroup> groups;
+std::map<std::string, HostGroup> GroupHostsByModel(const WorkerTable& workers) {
+  std::map<std::string, HostGroup> groups;
   for (const MachineId host : workers.GetAssignedMachines().ToVector()) {
     const WorkerRecord& worker = workers.GetWorker(host);
-    HostGroup& group = groups[worker.client.model_id];
+    HostGroup& group = groups[worker.client.GetModelKey()];
     group.machines.Insert(host);
     if (worker.is_attached) group.serving_hosts.Insert(host);
   }
@@ -41,7 +41,7 @@ std::vector<HostGroup> ListDetachedModels(const Registry& registry) {
 }
 
 std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
-  std::map<std::string_view, HostGroup> groups = GroupHostsByModel(registry.workers);
+  std::map<std::string, HostGroup> groups = GroupHostsByModel(registry.workers);
   std::erase_if(groups, [](const auto& entry) { return entry.second.serving_hosts.IsEmpty(); });
   if (groups.size() < 2) return {};
   const Placement& placement = *registry.placements.GetCurrent().placement;
@@ -65,7 +65,7 @@ std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
 
 bool HasJobWithoutWorkers(const Registry& registry) {
   if (registry.workers.GetAttachedMachines().IsEmpty()) return false;
-  const std::map<std::string_view, HostGroup> groups = GroupHostsByModel(registry.workers);
+  const std::map<std::string, HostGroup> groups = GroupHostsByModel(registry.workers);
   return std::ranges::any_of(registry.jobs.GetJobs(), [&](const Job& job) {
     if (!job.start || !job.HasLiveClient() || registry.jobs.HasDispatched(job.id)) return false;
     const auto group = groups.find(job.start->model_id);

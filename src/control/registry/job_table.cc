@@ -108,7 +108,23 @@ void JobTable::ApplyEntry(const JobStarted& entry, LogPosition position) {
   job.ApplyEntry(entry, position);
 }
 
+void JobTable::ApplyEntry(const ClientAttached& entry) {
+  Job& job = GetJob(entry.job);
+  if (entry.attach_number > 1 && job.FindClient(entry.client.id) == nullptr)
+    iterations.AddReturningClient(job);
+  job.ApplyEntry(entry);
+}
+
+void JobTable::ApplyEntry(const CallDecided& entry) {
+  const Outcome& outcome = entry.outcome;
+  Job& job = GetJob(outcome.call.job);
+  job.ApplyEntry(entry);
+  if (outcome.IsCommitted() && (outcome.timing.flags & StepTiming::kCommitsIteration) != 0)
+    iterations.AddCommit(job, outcome.timing.label, jobs_);
+}
+
 void JobTable::ApplyEntry(const JobEnded& entry) {
+  iterations.AddJobEnd(GetJob(entry.job));
   std::erase_if(first_starts, [&](const FirstJobStart& start) { return start.job == entry.job; });
   std::erase(two_call_jobs, entry.job);
   jobs_.erase(jobs_.begin() + (&GetJob(entry.job) - jobs_.data()));

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "control/registry/abandoned_calls.h"
+#include "control/registry/iteration_table.h"
 #include "control/registry/job.h"
 
 namespace hulmesh {
@@ -33,6 +34,8 @@ class JobTable {
   [[nodiscard]] const ClientDescription* FindFixedPlacementClient() const;
 
   void ApplyEntry(const JobCreated& entry, const MachineSet& members);
+  void ApplyEntry(const ClientAttached& entry);
+  void ApplyEntry(const CallDecided& entry);
   void ApplyEntry(const JobDispatched& entry) { two_call_jobs.push_back(entry.job); }
   void ApplyEntry(const JobStarted& entry, LogPosition position);
   void ApplyEntry(const JobEnded& entry);
@@ -57,6 +60,7 @@ class JobTable {
   AbandonedCalls abandoned_calls;
   std::vector<JobId> two_call_jobs;
   std::vector<FirstJobStart> first_starts;  // Ascending by job.
+  IterationTable iterations;
 };
 
 }  // namespace hulmesh

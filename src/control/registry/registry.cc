@@ -34,16 +34,16 @@ struct EntryApplier {
     if (entry.outcome.IsCommitted())
       registry.totals.token_count += entry.outcome.totals.token_count;
     registry.totals.refused_token_count += entry.outcome.totals.refused_count;
-    registry.jobs.GetJob(entry.outcome.call.job).ApplyEntry(entry);
+    registry.jobs.ApplyEntry(entry);
     registry.results.AddOutcome(entry.outcome, registry.jobs);
   }
   void operator()(const JobCreated& entry) const {
     registry.jobs.ApplyEntry(entry, registry.members);
   }
   void operator()(const ClientAttached& entry) const {
-    Job& job = registry.jobs.GetJob(entry.job);
+    const Job& job = registry.jobs.GetJob(entry.job);
     registry.jobs.abandoned_calls.AddReplacements(job, entry);
-    job.ApplyEntry(entry);
+    registry.jobs.ApplyEntry(entry);
     registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.HandleClientsChanged(registry.jobs);
     const MachineSet machines = entry.connected_ranks.ToSet();

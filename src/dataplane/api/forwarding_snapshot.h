@@ -86,7 +86,7 @@ struct WorkerSnapshot {
   ConnectionId connection = 0;  // 0 without a worker; the following fields then have no meaning.
   ClientId client = 0;
   std::uint64_t model_hash = 0;
-  LogPosition change_position = 0;  // A job that started before it has not accepted this worker.
+  LogPosition change_position = 0;  // Of its attachment if it has no model id, and else 0.
   Time attach_time{};
   bool is_paused = false;
   bool is_loading = false;

@@ -219,10 +219,10 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
     return UnavailableReason::kNoWorker;
   }
   if (worker.is_paused) return UnavailableReason::kFailed;
-  if (worker.model_hash != tag.model_hash)
-    return is_log_behind ? UnavailableReason::kStarting : UnavailableReason::kOtherModel;
-  if (worker.change_position > tag.start_position) return UnavailableReason::kOwnerChanged;
-  return std::nullopt;
+  if (worker.model_hash == tag.model_hash) return std::nullopt;
+  if (is_log_behind) return UnavailableReason::kStarting;
+  return worker.change_position > tag.start_position ? UnavailableReason::kOwnerChanged
+                                                     : UnavailableReason::kOtherModel;
 }
 
 bool ExpertHost::HasOpenRequests(const Relay& relay) const {

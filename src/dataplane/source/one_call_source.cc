@@ -36,7 +36,6 @@ void OneCallSource::HandleTokenComplete(std::uint32_t handle,
   if (!is_awaited) return;
   if (IsOfThisEpoch(attempt)) {
     for (const UnavailableSlots& answer : unavailable) {
-      if (answer.reason == UnavailableReason::kOwnerChanged) return Fail(answer);
       if (!IsDrop(answer.reason)) failed_hosts_[token_index].answers.push_back(answer);
     }
   }
@@ -150,8 +149,9 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
     return ScheduleRetry(token_index, failed.retry_delay);
   }
   for (const UnavailableSlots& answer : failed.answers) {
-    if (answer.reason != UnavailableReason::kOtherModel || (answer.slots & final_slots) == 0)
-      continue;
+    const bool has_other_model = answer.reason == UnavailableReason::kOtherModel ||
+                                 answer.reason == UnavailableReason::kOwnerChanged;
+    if (!has_other_model || (answer.slots & final_slots) == 0) continue;
     Fail(answer);
     return;
   }

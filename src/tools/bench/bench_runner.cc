@@ -59,7 +59,9 @@ ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const Mac
             "--no-durable needs a cluster on one host, since only commits keep the hosts in step");
     options.world.resize(config.GetMachineCount());
     std::iota(options.world.begin(), options.world.end(), 0);
-    options.group_name = "bench";
+    // No value depends on a host's launch or weights unnoticed, since each result is checked.
+    options.group_name = options.model_id = "bench";
+    if (FindLaunchId().empty()) options.launch_id = "bench";
   }
   if (config.expert_mode == ExpertMode::kClient) {
     options.expert_function = [&experts, &slots](const ExpertBatch& batch) {

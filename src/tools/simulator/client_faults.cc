@@ -134,7 +134,6 @@ void ClientFaults::RestartJob(std::size_t slot, bool is_rolling, Duration durati
 
 void ClientFaults::ReplaceProcess(std::size_t slot, Duration delay, bool has_other_model) {
   if (setup_.processes[slot].serves_experts && (has_other_model || !setup_.has_model_ids)) {
-    // Without model ids, the other workers restart too.
     failure_codes_.insert({FailureCode::kOwnerChange, FailureCode::kJoin});
   }
   if (JobLauncher::Process* process = launcher_.FindProcess(slot)) {

@@ -742,7 +742,6 @@ TEST_P(FaultScenarioTest, MeasuresIdleDirectionOfALinkWhoseOtherDirectionIsSlow)
 TEST_P(FaultScenarioTest, ChangesModelBehindADispatchWhoseCombineAwaitsTheNextDispatch) {
   RandomSetup setup = MakeWorkerSetup(
       {.pass_length = 2, .is_two_call = true, .overlaps_dispatches = true, .overlap_count = 2});
-  setup.has_model_ids = true;
   StartRun(std::move(setup));
   const auto has_only_first_dispatch = [&] {
     const std::deque<CallPointer>& calls = GetClient(kRankSlot).GetSession().GetCalls();
@@ -761,7 +760,7 @@ TEST_P(FaultScenarioTest, ChangesModelBehindADispatchWhoseCombineAwaitsTheNextDi
 TEST_P(FaultScenarioTest, ReportsModelMismatchToARankThatAwaitsItsJobsStart) {
   RandomSetup setup = MakeWorkerSetup({.kind = CallerKind::kRestart});
   setup.processes[kRankSlot].caller.kind = CallerKind::kSynchronize;
-  setup.has_model_ids = setup.has_unbounded_timeouts = true;
+  setup.has_unbounded_timeouts = true;
   StartRun(std::move(setup));
   SimulatedClient& client = GetClient(kRankSlot);
   client.SetModel(std::string(kOtherModelId), kNoiseVariantCount);

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kLongTimeout = 20s;
 constexpr Duration kMinStartDelay = 5ms;  // The end of a process is visible before its successor.
 constexpr Duration kMaxStartDelay = 400ms;
-constexpr Duration kWorkerRestartInterval = 2s;  // Lets the new workers connect.
 
 }  // namespace
 
@@ -186,30 +185,7 @@ bool JobLauncher::HasCompleteProgress(Time time) const {
   });
 }
 
-void JobLauncher::RestartOtherWorkers(const Process& process) {
-  if (is_stopped_ || !process.client->IsAlive() ||
-      process.client->GetSession().GetDeferral().empty())
-    return;
-  scheduler_.ScheduleAfter(kWorkerRestartInterval,
-                           [this, &process] { RestartOtherWorkers(process); });
-  if (scheduler_.GetTime() < worker_restart_time_ + kWorkerRestartInterval) return;
-  worker_restart_time_ = scheduler_.GetTime();
-  for (Process& other : processes_) {
-    SimulatedClient& client = *other.client;
-    if (client.GetOptions().client.serves_experts && client.GetSession().GetDeferral().empty())
-      client.Kill();
-  }
-  StartMissingProcesses();
-}
-
 void JobLauncher::HandlePoll(Process& process) {
-  if (!process.client->GetSession().GetDeferral().empty() &&
-      !std::exchange(process.was_deferred, true)) {
-    Require<Error>(HasReplacedWorker(), "availability: {} is deferred without a replacement",
-                   process.client->GetName());
-    scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(kMinStartDelay, kWorkerRestartInterval),
-                             [this, &process] { RestartOtherWorkers(process); });
-  }
   if (process.client->GetSession().GetFatalError()) {
     CheckFatalError(process);
   } else if (!process.has_expired_call) {
@@ -253,13 +229,6 @@ void JobLauncher::HandleCallChanged(Process& process, const SimulatedCallPointer
   }
 }
 
-bool JobLauncher::HasReplacedWorker(std::optional<Time> start_time) const {
-  return !setup_.has_model_ids && std::ranges::any_of(processes_, [&](const Process& process) {
-    return setup_.processes[process.slot].serves_experts && process.start_time >= start_time &&
-           &process != &*std::ranges::find(processes_, process.slot, &Process::slot);
-  });
-}
-
 // The cluster may reject a process only for another one that has lived at the same time.
 void JobLauncher::CheckFatalError(const Process& process) const {
   const SessionOptions& options = process.client->GetOptions();
@@ -279,8 +248,7 @@ void JobLauncher::CheckFatalError(const Process& process) const {
              (job == nullptr || job->FindClient(options.client.id) == nullptr);
     });
     // To a node, a connection that closes is a process that exits.
-    Require<Error>(has_rival || process.client->HasBrokenConnection() ||
-                       (options.client.serves_experts && HasReplacedWorker(process.start_time)),
+    Require<Error>(has_rival || process.client->HasBrokenConnection(),
                    "availability: {} is rejected without a rival: {}", options.client.process,
                    error.what());
   } catch (const Unavailable& error) {

@@ -19,7 +19,6 @@ class JobLauncher {
     Time start_time{};
     bool rejects_next_call = false;
     bool is_competitor = false;
-    bool was_deferred = false;
     bool has_expired_call = false;  // It cannot know whether its peers restart, and exits.
     std::unique_ptr<SimulatedClient> client;
     std::unique_ptr<SimulatedCaller> caller;  // Null for a dedicated worker.
@@ -60,11 +59,7 @@ class JobLauncher {
  private:
   Process& AddProcess(std::size_t slot, SessionOptions options, bool has_other_model);
   void HandlePoll(Process& process);
-  // Does what the deferral of `process` asks for, unless that ends by itself.
-  void RestartOtherWorkers(const Process& process);
   void HandleCallChanged(Process& process, const SimulatedCallPointer& call);
-  // Returns whether a worker without a model id has started as a successor, from `start_time` on.
-  [[nodiscard]] bool HasReplacedWorker(std::optional<Time> start_time = {}) const;
   void CheckFatalError(const Process& process) const;
   [[nodiscard]] SimulatedCallPointer DrawCall(Process& process, std::uint64_t position);
   [[nodiscard]] RankInput DrawInput(MachineId rank);
@@ -80,7 +75,6 @@ class JobLauncher {
   std::vector<Process*> slot_processes_;
   std::uint64_t input_count_ = 0;
   double fault_probability_;
-  Time worker_restart_time_ = Time::min();
   bool has_faults_ = true;
   bool is_stopped_ = false;
 };

@@ -38,7 +38,6 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
     RecordBarriers(*registry.jobs.FindJob(attachment->job));
     RecordAttachment(*attachment);
-    CheckReplacement(*attachment);
   } else if (const auto* rejection = std::get_if<CallRejected>(&entry)) {
     RecordRejection(*rejection);
   } else if (std::holds_alternative<PlacementPrepared>(entry)) {
@@ -63,29 +62,6 @@ void LogChecker::RecordAttachment(const ClientAttached& entry) {
         registry.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost;
     previous = {client, connected_time, registry.epoch,
                 is_lost && has_fault ? history_.GetTime() : previous.return_time};
-  }
-}
-
-void LogChecker::CheckReplacement(const ClientAttached& entry) {
-  if (!entry.client.serves_experts || !entry.client.model_id.empty()) return;
-  const WorkerTable& workers = history_.GetRegistry().workers;
-  const MachineSet machines = entry.connected_ranks.ToSet();
-  const ClientId id = entry.client.id;
-  worker_peers_[id].insert(id);
-  for (const MachineId machine : machines.ToVector()) {
-    const ClientId predecessor = workers.GetWorker(machine).client.id;
-    if (predecessor == id) continue;
-    predecessor_peers_[id].merge(std::set(worker_peers_[predecessor]));
-  }
-  for (const MachineId machine : (workers.GetAttachedMachines() - machines).ToVector()) {
-    const ClientDescription& peer = workers.GetWorker(machine).client;
-    if (peer.id == id) continue;
-    Require<Error>(
-        !predecessor_peers_[id].contains(peer.id) && !predecessor_peers_[peer.id].contains(id),
-        "P1: {} serves beside {}, and one has replaced a peer of the other", entry.client.process,
-        peer.process);
-    worker_peers_[id].insert(peer.id);
-    worker_peers_[peer.id].insert(id);
   }
 }
 
@@ -344,7 +320,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       --unannounced_join_counts_[outcome.call.job];
       return true;
     case FailureCode::kOwnerChange:
-      return run != nullptr && run->has_other_worker && run->model_id.empty();
+      return run != nullptr && run->has_other_worker && IsUnnamedModel(run->model_id);
     case FailureCode::kModelMismatch:
       return (run != nullptr && run->has_other_worker) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {

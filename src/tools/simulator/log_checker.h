@@ -39,8 +39,6 @@ class LogChecker {
   // Must precede each attachment, which can add ranks to the job's undecided steps.
   void RecordBarriers(const Job& job);
   void RecordAttachment(const ClientAttached& entry);
-  // No worker without a model id serves beside one that has served beside a predecessor of it.
-  void CheckReplacement(const ClientAttached& entry);
   void RecordRejection(const CallRejected& entry);
   // True if an earlier step of `run` has committed without a client of `call` that had rejected it.
   [[nodiscard]] bool FollowsCommittedRejection(const CallId& call, const JobRun& run) const;
@@ -60,9 +58,6 @@ class LogChecker {
   std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;
   std::map<std::pair<JobId, MachineId>, Attachment> attachments_;
   std::map<CallId, Barrier> barriers_;
-  // Per worker without a model id: those that were attached with it, and with its predecessors.
-  std::map<ClientId, std::set<ClientId>> worker_peers_;
-  std::map<ClientId, std::set<ClientId>> predecessor_peers_;
   std::map<JobId, Time> timeout_times_;  // Of each job's latest step that has timed out.
   std::map<JobId, int> unannounced_join_counts_;
   std::map<CallId, Failure> rejections_;  // Those of CallRejected that have a cause.

@@ -254,7 +254,7 @@ std::string OutputChecker::FindDefect(const Token& token, const Execution& execu
   }
   const JobRun* run = token.run;
   if (run == nullptr) return "a job that has not started";
-  const std::string& model_id = execution.client->model_id;
+  const std::string model_id = execution.client->GetModelKey();
   const std::string& caller_model_id = token.call.model_id;
   if (model_id != run->model_id || (!caller_model_id.empty() && model_id != caller_model_id)) {
     return "another model";
@@ -331,7 +331,7 @@ MachineSet OutputChecker::FindServingHosts(const Token& token) const {
   for (const SimulatedClient* client : history_.GetClients()) {
     const SessionOptions& options = client->GetOptions();
     if (!options.client.serves_experts || run == nullptr ||
-        options.client.model_id != run->model_id) {
+        options.client.GetModelKey() != run->model_id) {
       continue;
     }
     for (std::size_t index = 0; index < options.ranks.size(); ++index) {

@@ -245,6 +245,9 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
   }
   if (has_non_durable_group && !is_first) AddGroup(scheduler, setup, /*is_durable=*/false);
   if (setup.config.expert_mode == ExpertMode::kClient) AddWorkers(scheduler, setup);
+  // A worker without a model id matches no other.
+  setup.has_model_ids |=
+      std::ranges::count(setup.processes, true, &ProcessSetup::serves_experts) > 1;
   if (machine_count <= 4 && setup.call_count < 20 && scheduler.DrawBool(0.03)) {
     // Fills the source's window and needs several file writes and transfer windows.
     setup.config.hidden_size = 4096;

@@ -47,7 +47,7 @@ struct RandomSetup {
   bool has_unbounded_timeouts = false;
   std::vector<GroupSetup> groups;
   std::vector<ProcessSetup> processes;
-  bool has_model_ids = false;
+  bool has_model_ids = true;
   bool are_experts_deterministic = true;
   std::size_t fault_count = 1;
   double client_fault_share = 0;  // Of the faults.

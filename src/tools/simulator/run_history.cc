@@ -167,7 +167,7 @@ void RunHistory::AddStart(const JobStarted& entry) {
   for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
     const ClientDescription& worker = registry_.workers.GetWorker(machine).client;
     run.workers[machine] = GetWorkerIdentity(worker);
-    run.has_other_worker |= worker.model_id != run.model_id;
+    run.has_other_worker |= worker.GetModelKey() != run.model_id;
   }
   runs_[entry.job].push_back(std::move(run));
 }
@@ -205,10 +205,9 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
         run.workers.try_emplace(machine, previous);
       run.has_other_worker |=
           run.workers.try_emplace(machine, identity).first->second != identity ||
-          entry.client.model_id != run.model_id;
+          entry.client.GetModelKey() != run.model_id;
       for (JobRun& each : runs) {
-        if (!each.model_id.empty() && each.model_id == entry.client.model_id)
-          each.workers[machine] = identity;
+        if (each.model_id == entry.client.GetModelKey()) each.workers[machine] = identity;
       }
     }
   }

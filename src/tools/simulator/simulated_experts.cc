@@ -41,7 +41,7 @@ void SimulatedExperts::HandleRequest(ByteView body) {
                [this, bytes = Bytes(body.begin(), body.end())] {
                  const auto request = Decode<ExpertRequest>(bytes);
                  if (is_raising_) return RefuseRequest(request);
-                 if (request.model_hash != HashModelId(client_.model_id))
+                 if (request.model_hash != HashModelId(client_.GetModelKey()))
                    return RefuseRequest(request, /*is_model_changing=*/true);
                  RunExperts(request, request.layer, std::nullopt);
                });

@@ -1,0 +1,50 @@
+# Launches, models and batches need names
+
+## The problem
+
+Three kinds of missing evidence counted as agreement. An absent launch id matched any launch (JB12, JB400), an absent `model_id` any other absent one (K5, JB401), and a call without a label any batch (CN63, CN141).
+Each had a proof that the cluster cannot tell the wrong history from a right one. The proofs hold, but assume that the ambiguous call must succeed. It is now refused, as narrowly as possible.
+
+## Launches
+
+| Option | Result |
+|---|---|
+| Compare the ids that both processes have, and make a conflict a `JOIN` | Version 0.5.0. `run_iteration` retries a `JOIN`, so the launches paired |
+| Reject a client whose id differs from the job's | The new launch cannot start while a process of the old one hangs. Not built |
+| **Hash the id into the group, and require one with peers** | Chosen. The root compares nothing, and its parser of ids is gone |
+
+`MASTER_PORT`, a Slurm job id and a PMIx namespace do not count, since two launches can have the same. A single torchrun agent has a random directory, so plain `torchrun` on one host needs no id.
+Several agents count their restarts separately, so that count is in the id only for one agent. Their rendezvous follows the end of all old processes.
+
+`parallelize` without a process group has no id of its own. Its common job only waits at the exit and runs `lockstep` passes, whose labels have the version, so generation needs none. Updates and training do.
+`hulmesh bench` uses a constant, since it checks each result.
+
+## Models
+
+| Option | Result |
+|---|---|
+| Admit one worker without an id at a time | Keeps every behavior of a single worker. But the log can be stale, so the second worker must wait for the timeout of `connect` before its error. Not built |
+| The client generates an id | The cluster would still accept empty ids, as in old logs, and the status would show the generated one. Not built |
+| **The cluster derives a key from the client's id** | Chosen. The first step fails on all ranks, and the deferral of attachments is gone |
+
+A host reports a worker without an id that came after the job's start as an owner change, so a replacement keeps `OWNER_CHANGE` and its repetition for late ranks.
+
+## Batches
+
+A token's result depends on its own row and on the weights at its hosts. So a shift changes a value only if weights depend on a rank's position in its program.
+
+| Call with peers | Weights | Rule |
+|---|---|---|
+| One-call step | Those of the `model_id`, at any position | None |
+| Two-call or trainable step | Whatever the caller has at that position | An iteration or a label |
+| A pass of `parallelize` while serving, or with all experts frozen | Constant, or named in the label | None |
+| A pass that trains experts | They change with each batch | An iteration. Under `Trainer`, its `global_step` is in the label |
+| `update_experts` | | An index |
+
+A pass learns from its first step whether any process trains an expert, so all raise together.
+
+## What remains
+
+- One id for two launches or two sets of weights, and one label for two batches.
+- DeepEP's interface has no index. Its labels count the calls, so a rank that skips a whole batch shifts, as with DeepEP itself.
+- Evaluation passes of a model in training need no iteration. A program that changes the experts between such passes, and skips a change and its pass in one process, shifts.

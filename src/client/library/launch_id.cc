@@ -1,0 +1,39 @@
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "hulmesh/client.h"
+
+namespace hulmesh {
+namespace {
+
+std::string GetVariable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value == nullptr ? "" : value;
+}
+
+// Returns the name of the random directory that an agent of torchrun creates, or an empty string.
+std::string FindAgentDirectoryName() {
+  // The path ends in `RUN_ID_RANDOM/attempt_N/LOCAL_RANK/error.json`.
+  const std::filesystem::path error_file = GetVariable("TORCHELASTIC_ERROR_FILE");
+  const std::string name = error_file.parent_path().parent_path().parent_path().filename();
+  return name.starts_with("none_") ? name : "";
+}
+
+}  // namespace
+
+// MASTER_PORT, a Slurm job id and a PMIx namespace can each be the same in two launches.
+std::string FindLaunchId() {
+  if (std::string id = GetVariable("HULMESH_LAUNCH_ID"); !id.empty()) return id;
+  std::string run_id = GetVariable("TORCHELASTIC_RUN_ID");
+  const std::string agent_count = GetVariable("GROUP_WORLD_SIZE");
+  if (run_id == "none") run_id = agent_count == "1" ? FindAgentDirectoryName() : "";
+  // Several agents count their restarts separately. All stop their processes before any restarts.
+  const std::string restart_count = GetVariable("TORCHELASTIC_RESTART_COUNT");
+  const bool has_restarted = agent_count == "1" && !restart_count.empty() && restart_count != "0";
+  return has_restarted && !run_id.empty() ? fmt::format("{} restart {}", run_id, restart_count)
+                                          : run_id;
+}
+
+}  // namespace hulmesh
