@@ -28,14 +28,26 @@ If the first candidate's host reaches only one member, another host takes over a
 One answer suffices in two cases: the member's list has no other, as after `recover`; or a second member has returned a wrong checksum or its own mark (below), and the third has failed.
 If two members differ and the third is down, reads wait. A host that reaches only one member of three cannot read either, and so cannot become the root.
 
-The blocking gateway compares the records of hosts and settings in the same way, without revisions, since they rarely change. It accepts one answer if no other member answers,
-because a host whose peers have moved learns their addresses from those records. The fence's copy of the records comes through `EtcdClient`. The records of a rotation are read from one member.
+The blocking gateway first had a rule of its own, which accepted one answer if no other member answered, and always for a rotation. It now drives the same `ReadQuorum` ([OP61-r](bugs/OP61-r-rotation-reads-one-member.md)).
+
+## Which of two members is right
+
+The first design said that nothing shows this. But a flipped key still exists under its new name, with the checksum of the old one. These options were compared by reading; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A client scans each member once for each connection | Each takeover would read the whole archive, up to gigabytes. It also misses a snapshot during the connection |
+| A client scans after a disagreement | Two corrupt members agree |
+| Only each member scans itself, at its start and after a snapshot | It votes with a stale head until the scan ends |
+| **Each read also fetches the keys outside the known directories, and members scan themselves** | Chosen. Those are about four keys, and any corrupt name of `head` or `settings` is among them. The scan covers corrupt numbers, where a stale head cannot result |
+
+If all members of the cluster give one answer, it counts although they are marked: none could correct it, and after `recover` there is only one.
 
 ## Writes
 
 A member with a previous head would apply the write of a deposed root, which would then acknowledge steps. Confirming each write would add a round trip to each commit. But etcd builds its index of keys
 only at its start and from a leader's snapshot, and a key that flips later fails its value's checksum. So a member must agree with another once for each connection, and a successful write needs no second answer after that.
-A failed condition is always confirmed. A corrupt leader can still pass its database to a second member in a snapshot, and those two outvote the third.
+A failed condition is always confirmed.
 
 ## Hashes
 

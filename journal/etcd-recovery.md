@@ -26,4 +26,27 @@ What turned out to survive, and what needed care:
 - With one member, adding a second takes the quorum until that one runs. A joiner that crashes in between cannot remove its own entry, so it reuses it.
 - A host with a new directory took "not in the member list" to mean a new cluster. It now means that a recovery has removed the member.
 
-Not covered: the loss of all three disks, and two old members that return after the recovery and reach each other but not the survivor.
+Not covered: the loss of all three disks.
+
+## Old members that return
+
+Two old members with their data are a quorum, and can acknowledge steps after `recover` ([OP11](bugs/OP11-old-members-return-after-recovery.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A restarting pair waits for the third member, or for a flag | It prevents the branch, unless the pair kept running behind a partition. But a power loss after which one host stays down, an ordinary fault, would then stop the cluster until an operator acts |
+| The recovered member waits until an old one answers without data | A destroyed host never answers, so the main use of `recover` needs an override |
+| **Copy the old branch's outcomes before its data is deleted** | Chosen. Its steps and jobs lie in the skipped ranges, so the merged history equals one in which they preceded the recovery. No ordinary start changes |
+
+An earlier proof said that the two orders cannot be told apart, which is right, and concluded that the outcomes are lost, which is not: they were on two intact disks until the advice to delete them.
+The archive's readers needed no change, since they already take all chunks before the gap in one request.
+
+## Numbers after a missed recovery
+
+| Option | Verdict |
+|---|---|
+| Only a minimum from the clock | The first recovery puts the numbers up to four months ahead of it. A second and a third then chose the same step ([OP150](bugs/OP150-second-recovery-reuses-step-numbers.md)) |
+| Only a range for each member | Disjoint, but a later recovery is lower about half of the time, which stops the nodes. The clock had solved that for one missed recovery |
+| **One partition for the clock, and one for each member** | Chosen. One missed recovery still gives higher numbers, and several give disjoint ones |
+
+Epochs and positions keep the plain rule. They need not be unique: a node that has seen another epoch with the same number stops.

@@ -6,33 +6,25 @@ Independent testing of the manual's procedures.
 
 ## Symptom
 
-Host c was down with its data while `recover` ran on host a, which then acknowledged step 1,000,000,000,000. After the loss of the members of a and b, `recover` on c chose that step again, and the same epochs.
-The machine of c decided it a second time, and those of a and b stopped with "etcd was restored from an old disk".
+Host c was down with its data while `recover` ran on host a. After the loss of the members of a and b, `recover` on c chose a step that had been acknowledged. A minimum from the clock fixed that for two recoveries, but not for three: 17,000,000,000,000 was acknowledged twice.
 
 ## Cause
 
-The next numbers depended only on the survivor's log, and the first recovery cannot write to a member that is down.
+A recovery puts the numbers ahead of the clock. The next number then depended only on the survivor's log, which both branches share.
 
 ## Fix
 
-No function of the survivor's data can order the two recoveries: its disk is the same whether it is the first or the second. So steps, jobs, epochs and positions also have a minimum
-that grows with the wall clock, as the generations of host records do: 256,000 steps and one epoch a second since 2025. The gap still applies, so a clock that is behind is no worse than before.
-
-| Rejected | Reason |
-|---|---|
-| Ask the machines for their checkpoints | The disaster may have taken those that served after the first recovery |
-| A range for each member's index | The numbers differ, but can decrease, which stops the nodes |
-| The clock without the gap | A wrong clock would repeat numbers in a first recovery |
+Steps and jobs are divided into blocks of four partitions. A recovery that follows the clock starts in the first; one that is ahead of the clock starts in that of its member. Within a partition, the offset is the clock's.
+So branches from different members are disjoint with any clock, unless both follow it. See [the design](../etcd-recovery.md#numbers-after-a-missed-recovery).
 
 ## What remains
 
-The gap exceeds the clock's minimum for up to four months after a recovery. If a second one follows in that time, a third from a member that missed the second can repeat its numbers.
-The manual says to repeat `recover` then.
+Two branches in one partition are separated only by the clock's offset, which repeats after 22.6 days. That takes two disks of one member index, or a clock that was set back to the time of the missed recovery. Every machine that saw the other branch must be lost too, or it stops. The survivor's inputs then equal those of a history without that branch.
 
 ## Cost
 
-The first step after a recovery is no round number. `recover` refuses a clock past 2120, where epochs would overflow.
+Step numbers after a recovery are eight times as large, and stay below 2^53 for 700 recoveries. A member that missed a recovery ahead of the clock may need a second `recover`; the nodes say so.
 
 ## Test
 
-`test_member_that_missed_a_recovery_reuses_no_step_number` in `tests/etcd/test_etcd_recovery.py`.
+`LogWriterTest.RecoveriesFromDifferentMembersShareNoStepOrJobNumber`, `test_third_recovery_reuses_no_step_number` in `tests/etcd/test_recovery_branches.py`, and `test_member_that_missed_a_recovery_reuses_no_step_number` in `tests/etcd/test_etcd_recovery.py`.

@@ -1,31 +1,33 @@
-# OP28: a flipped bit in one etcd member's head loses steps
+# OP28: a flipped bit in an etcd member's database loses steps or stops takeovers
 
 ## Found by
 
-Independent testing of the core.
+Independent testing of the core, and then a review of the first fixes.
 
 ## Symptom
 
-A root took the corrupt value as its condition, so its steps were recorded on that member only. As a follower, the member gave an old log, and each candidate exited.
+A root took a corrupt value as its condition, so its steps were recorded on that member only. With checksums and two answers for each read, two cases remained. A member with a corrupt key and one other could not
+agree while the third was down, so no root took over. And two members with the same corrupt key, as after a snapshot, outvoted the third.
 
 ## Cause
 
-etcd's database has no checksums, and each member evaluates a comparison on its own copy.
+etcd's database has no checksums, and a corrupt key looks absent or has its previous value. Reads counted votes, and did not look for the evidence.
 
 ## Fix
 
-`EtcdClient` appends a hash of the key and content, and a constant, to each value. Each transaction also reads the head, which stays corrupt on a member that has diverged. An answer with a corrupt value counts as none, and the client avoids that member for 60 s. The status calls the member unhealthy, and says what to delete. Values of earlier releases have no checksum and stay readable. etcd's own initial check was not used, since it also stops a healthy member that starts beside a corrupt one.
+Each value has a checksum of its key and content, and a read needs the same answer from two members. The corrupt key still exists under another name, so each read also fetches the keys outside Hulmesh's directories.
+A member with a wrong checksum there has no vote, whatever the majority says. A member verifies its whole database at its start and after each snapshot, and marks itself. The answer to a write is no longer a sole vote, since it has no such evidence.
+`recover` deletes corrupt entries, which all members would otherwise inherit. See [the design](../etcd-corruption.md).
 
-That left a flipped bit in a value of an earlier release, or in a key, which makes it absent or gives it its previous value. A node then exited, a recorded outcome was reported as expired,
-or a new state directory missed the retention setting. So a read now needs the same answer from two members, and a starting member
-compares its hash with another's. The status names the member that differs, and the command that repairs it. See [the design](../etcd-corruption.md).
+## What remains
 
-Each query of a read also returns the marks of corrupt members. A member that has its own mark gets no vote, so the one other member that answers suffices, and the receiver of its snapshot cannot outvote the third with it.
+- A key whose *number* is corrupt stays in its directory, and only the member's own scan finds it. Until that ends on one of two members that share it, they can report an old outcome as expired.
+- Corruption that leaves no wrong checksum, such as of a page header or of a value from before 0.4.0, still needs the third member. `test_node_waits_for_third_member_while_two_differ` shows that the node then waits.
 
 ## Cost
 
-16 bytes a value, one more read in each transaction, and three requests for each read. While an unmarked member with a corrupt key and one other are the only two, no root can take over: nothing says which is right. Beside a marked member and a paused one, a read waits 3 s for the latter.
+16 bytes a value, three requests for each read with 13 small ranges each, and one scan at a member's start. Beside a corrupt member and a paused one, a read waits 3 s for the latter.
 
 ## Test
 
-`tests/etcd/test_etcd_corruption.py`, `ReadQuorumTest`, `ReadQuorumRandomTest` and `ValueChecksumTest`.
+`test_root_takes_over_while_the_third_member_is_down`, `test_two_members_with_the_same_corrupt_key_do_not_outvote_the_third` and `test_recovery_passes_no_corrupt_key_to_the_new_members` in `tests/etcd/test_etcd_corruption.py`, and `ReadQuorumTest`.

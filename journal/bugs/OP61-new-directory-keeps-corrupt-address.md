@@ -21,6 +21,8 @@ uses its host file. An upgraded directory adds the checksums if the records agre
 
 The first fix only let `up` with the host file repair the address, and caused OP65. It remains for records without a checksum.
 
+The records of a rotation, and the case of a single answer, were fixed later: [OP61-r](OP61-r-rotation-reads-one-member.md).
+
 ## Cost
 
 A read beside a corrupt member is made twice. The status does not name that member. A record of version 0.3.0 that is corrupt at the upgrade may stay

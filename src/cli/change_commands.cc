@@ -57,7 +57,7 @@ void RunMoveEtcd(const ChangeArguments& arguments) {
   const Time deadline = ReadClock() + std::chrono::seconds(arguments.timeout_seconds);
   const StateDirectory state_directory(arguments.state_directory);
   std::ignore = LoadClusterConfig(state_directory);  // Throws before the directory is created.
-  const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
+  const StateLock lock(state_directory.GetRoot());
   AssignEtcdMember(state_directory, arguments.member);
   if (!arguments.only_prepares) {
     StartEtcdMember(state_directory, arguments.member, "/proc/self/exe", deadline);

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <csignal>
 #include <memory>
@@ -109,9 +109,7 @@ class Drainer {
       }
       Require(host_index_.has_value(), "--host {} is not a name in the cluster's host file",
               *options_.host);
-      for (int machine = 0; machine < config.GetMachineCount(); ++machine) {
-        if (GetHostIndex(config, machine) == host_index_) machines_.Insert(machine);
-      }
+      machines_ = ListMachinesOfHost(host_index_.value_or(0));
     }
     machines_ = machines_ | ParseMachineRanges(options_.machine_ranges, config);
   }
@@ -129,6 +127,33 @@ class Drainer {
                    (status_.drained | machines_).ToString());
     Require<Error>(!host_index_ || !HoldsEtcdQuorum(snapshot_, *host_index_),
                    "etcd would lose its quorum without --host {}", options_.host.value_or(""));
+    if (host_index_) RequireEtcdQuorumWithoutDrainedHosts(*host_index_);
+  }
+
+  // An earlier drain has called its host safe to stop, so that host's members do not remain either.
+  void RequireEtcdQuorumWithoutDrainedHosts(int host_index) const {
+    Snapshot remaining = snapshot_;
+    std::set<std::string> names;
+    for (EtcdMemberHealth& health : remaining.etcd_members) {
+      const int host = snapshot_.deployment.etcd_host_indexes.at(health.member);
+      const MachineSet machines = ListMachinesOfHost(host);
+      if (host == host_index || machines.IsEmpty() || !machines.IsSubsetOf(status_.drained))
+        continue;
+      health.error = "its host is drained";
+      names.insert(snapshot_.deployment.GetHostName(host));
+    }
+    Require<Error>(!HoldsEtcdQuorum(remaining, host_index),
+                   "etcd would lose its quorum without --host {} and the drained host {}; undrain "
+                   "that one, or see `hulmesh move-etcd`",
+                   options_.host.value_or(""), fmt::join(names, ", "));
+  }
+
+  [[nodiscard]] MachineSet ListMachinesOfHost(int host_index) const {
+    MachineSet machines;
+    for (int machine = 0; machine < snapshot_.config.GetMachineCount(); ++machine) {
+      if (GetHostIndex(snapshot_.config, machine) == host_index) machines.Insert(machine);
+    }
+    return machines;
   }
 
   [[noreturn]] void ThrowUnfinishedDrain(const Error& cause) const {

@@ -1,6 +1,7 @@
 #include "cli/command_registry.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/state_changes.h"
 
 namespace hulmesh {
 namespace {
@@ -22,6 +23,7 @@ CommandRunner DefineEtcd(CLI::App& command) {
   command.add_option("--member", arguments->member, "0, 1 or 2")->required();
   command.add_flag(std::string(kIsolatedEtcdFlag), arguments->is_isolated)->group("");
   return [arguments]() -> int {
+    RequireOwner(arguments->state_directory);
     if (arguments->is_isolated)
       RunIsolatedEtcdMember(arguments->state_directory, arguments->member);
     RunEtcdMember(StateDirectory(arguments->state_directory), arguments->member);

@@ -8,6 +8,7 @@
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
+#include "operations/cluster/state_changes.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
 
@@ -23,6 +24,7 @@ struct NodeArguments {
 int RunNode(const NodeArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   Require(arguments.machine || arguments.forks_local_machines, "--machine is required");
+  RequireOwner(state_directory.GetRoot());
   CpuContention& contention = CpuContention::CreateShared();
   StartBarrier barrier;
   std::optional<ClusterConfig> config;  // Forked nodes share its pages.

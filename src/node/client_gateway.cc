@@ -69,6 +69,11 @@ void ClientGateway::ForwardToRoot(ConnectionId connection, ByteView body) {
   control_.ForwardToRoot(connection, EncodeClientMessage(Decode<Message>(body)));
 }
 
+void ClientGateway::RequireOwner(ConnectionId connection) const {
+  Require(clients_.IsClientOwner(connection),
+          "only the owner of the state directory may configure, drain or undrain the cluster");
+}
+
 void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageView& message) {
   ClientSessions& sessions = jobs_.GetSessions();
   if (message.type == Heartbeat::kType || sessions.IsLeaving(connection)) return;
@@ -124,10 +129,13 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case StatusRequest::kType:
       return control_.RequestStatus(connection, Decode<StatusRequest>(body));
     case ApplyPlacementRequest::kType:
+      if (Decode<ApplyPlacementRequest>(body).is_for_drain) RequireOwner(connection);
       return ForwardToRoot<ApplyPlacementRequest>(connection, body);
     case DrainRequest::kType:
+      RequireOwner(connection);
       return ForwardToRoot<DrainRequest>(connection, body);
     case SettingsRequest::kType:
+      RequireOwner(connection);
       return ForwardToRoot<SettingsRequest>(connection, body);
     case PlacementRequest::kType: {
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);

@@ -34,6 +34,8 @@ class ClientGateway {
   void HandleDemandRequest(ConnectionId connection, const DemandRequest& request);
   template <typename Message>
   void ForwardToRoot(ConnectionId connection, ByteView body);
+  // Throws InvalidArgument for a member of the client group.
+  void RequireOwner(ConnectionId connection) const;
 
   const ClusterState& state_;
   ClientChannel& clients_;

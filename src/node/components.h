@@ -100,6 +100,9 @@ class ClientAdapter final : public ClientChannel {
   void SendWithRow(ConnectionId connection, ByteView messages, ByteView row) {
     if (connection != 0) environment_.SendToClient(connection, messages, row);
   }
+  [[nodiscard]] bool IsClientOwner(ConnectionId connection) const override {
+    return environment_.IsClientOwner(connection);
+  }
   [[nodiscard]] bool IsClientRunnable(ConnectionId connection) const override {
     return environment_.IsClientRunnable(connection);
   }

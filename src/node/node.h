@@ -42,6 +42,8 @@ class NodeEnvironment {
   }
   // As in ClientChannel.
   [[nodiscard]] virtual bool IsClientRunnable(ConnectionId /*connection*/) const { return false; }
+  // Returns whether the client runs as the cluster's owner or as root, and not only in its group.
+  [[nodiscard]] virtual bool IsClientOwner(ConnectionId /*connection*/) const { return true; }
   // Closes the connection after its output is written. HandleClientClosed is not called.
   virtual void CloseClient(ConnectionId connection) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.

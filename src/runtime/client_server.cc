@@ -137,6 +137,11 @@ std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {
   return found == clients_.end() ? 0 : found->second.socket.GetOutputBytes();
 }
 
+bool ClientServer::IsClientOwner(ConnectionId client) const {
+  const uid_t user = GetPeerCredentials(clients_.at(client).socket.GetDescriptor()).uid;
+  return user == geteuid() || user == 0;
+}
+
 bool ClientServer::IsClientRunnable(ConnectionId client) const {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return false;

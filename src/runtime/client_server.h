@@ -64,6 +64,7 @@ class ClientServer {
     return clients_.at(client).socket.RetainInput();
   }
   [[nodiscard]] bool IsClientRunnable(ConnectionId client) const;
+  [[nodiscard]] bool IsClientOwner(ConnectionId client) const;
   void CloseClient(ConnectionId client);
 
  private:

@@ -168,6 +168,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) override {
     return clients_.RetainClientBytes(client);
   }
+  [[nodiscard]] bool IsClientOwner(ConnectionId client) const override {
+    return clients_.IsClientOwner(client);
+  }
   [[nodiscard]] bool IsClientRunnable(ConnectionId client) const override {
     return clients_.IsClientRunnable(client);
   }
@@ -207,6 +210,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
 
   std::size_t HandleClientBytes(ConnectionId client, ByteView bytes) override {
+    if (!std::exchange(has_had_client_, true)) {
+      std::error_code ignored;  // The guard could then delete nothing either.
+      std::filesystem::remove(GetUnusedMarkerPath(state_directory_), ignored);
+    }
     return node_.HandleClientBytes(client, bytes, ReadClock());
   }
   void HandleClientClosed(ConnectionId client) override {
@@ -361,6 +368,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   MemoryTrimmer trimmer_;  // First, because other members start threads.
   const StateDirectory state_directory_;
+  bool has_had_client_ = false;
   CpuContention& contention_;
   const ClusterConfig& config_;
   const Deployment deployment_;

@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -18,14 +19,14 @@ def encode_base64(content):
     return base64.b64encode(content).decode()
 
 
-def corrupt_database(hosts, original, replacement):
-    """Replaces each occurrence of `original` in member 0's database, and restarts the member."""
-    path = hosts.directory / "a/etcd/0/data/member/snap/db"
+def corrupt_database(hosts, original, replacement, member=0):
+    """Replaces each occurrence of `original` in the member's database, and restarts the member."""
+    path = hosts.directory / f"a/etcd/{member}/data/member/snap/db"
     wait_until(lambda: original in path.read_bytes())
     time.sleep(0.5)  # The pages precede the record that makes them current.
-    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    hosts.run("a", "fault", "kill", f"--etcd-member={member}")
     path.write_bytes(path.read_bytes().replace(original, replacement))
-    hosts.run("a", "fault", "restart", "--etcd-member=0")
+    hosts.run("a", "fault", "restart", f"--etcd-member={member}")
 
 
 def read_key(hosts, member, key):
@@ -168,15 +169,91 @@ def test_node_waits_for_third_member_while_two_differ(create_hosts, tmp_path):
     hosts = create_hosts(a="z=0 etcd")
     hosts.start_all()
     step, batches = hosts.run_step()
-    corrupt_head_key(hosts, is_only_latest=False)
-    make_first_member_lead(hosts)
+    hosts.run("a", "fault", "kill", "--machine=0")
     hosts.run("a", "fault", "kill", "--etcd-member=2")
+    # Without both parts of its checksum, the value looks like one of an early release.
+    wait_until(lambda: read_key(hosts, 0, b"head"))
+    value = base64.b64decode(read_key(hosts, 0, b"head")[0]["value"])
+    corrupt_database(hosts, value, value[:-16] + bytes(16))
+    # The node logs only its first failure in a minute, so it must find a quorum.
+    wait_until(lambda: "members 0 and 1 differ" in (tmp_path / "a/etcd/0/etcd.log").read_text())
     hosts.run("a", "fault", "restart", "--machine=0")
     wait_until(lambda: "the other two differ" in (tmp_path / "a/cluster.log").read_text())
     hosts.run("a", "fault", "restart", "--etcd-member=2")
     wait_until(lambda: hosts.get_status()["state"] == "serving")
     hosts.assert_stored(step, batches)
     assert hosts.run_step()[0] == step + 1
+
+
+@pytest.mark.parametrize("corrupt_key", [b"hulmesh/heae", b"hulmash/head"])
+def test_root_takes_over_while_the_third_member_is_down(create_hosts, corrupt_key):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    hosts.run("a", "fault", "kill", "--machine=0")
+    hosts.run("a", "fault", "kill", "--etcd-member=2")
+    corrupt_database(hosts, b"hulmesh/head", corrupt_key)
+    restart_node(hosts)
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1
+
+
+def test_two_members_with_the_same_corrupt_key_do_not_outvote_the_third(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    hosts.run("a", "fault", "kill", "--machine=0")
+    for member in (0, 1):  # As after a snapshot from one to the other.
+        corrupt_database(hosts, b"hulmesh/head", b"hulmesh/heae", member)
+    restart_node(hosts)
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1
+    wait_until(lambda: list_unhealthy_members(hosts) == [0, 1])
+
+
+def test_recovery_passes_no_corrupt_key_to_the_new_members(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    corrupt_database(hosts, b"hulmesh/events/", b"hulmesh/evants/")
+    hosts.stop_all()
+    for member in (1, 2):
+        shutil.rmtree(tmp_path / f"a/etcd/{member}/data")
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.start_all()
+    hosts.run("a", "fault", "kill", "--etcd-member=2")
+    restart_node(hosts)
+    hosts.run_step()
+
+
+def test_rotation_waits_for_a_host_whose_record_is_corrupt_in_one_member(
+    create_hosts, hulmesh_path, tmp_path
+):
+    hosts = create_hosts(a="z=0 etcd", b="z=1")
+    hosts.start_all()
+    hosts.create_credentials("new_keys")
+    command = ("rotate", "--credentials", tmp_path / "new_keys")
+    arguments = [hulmesh_path, *command, "--state-dir", tmp_path / "a"]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as process:
+        first_line = process.stdout.readline()
+        process.kill()
+    assert "accepts the new credentials" in first_line
+    corrupt_database(hosts, b"rotation/host/0", b"rotation/host/1")  # Host b has not begun.
+    make_first_member_lead(hosts)
+    hosts.assert_refused("a", "it waits for 1 hosts, such as b", *command, "--timeout=8")
+    assert "presents the new credentials" not in (tmp_path / "a/cluster.log").read_text()
+
+
+def test_one_host_starts_beside_a_member_with_a_corrupt_log(start_cluster, run_hulmesh):
+    directory = start_cluster("--torus=2x1x1", "--experts=8", "--hidden=32")
+    run_hulmesh("down", "--state-dir", directory)
+    (path,) = directory.glob("etcd/1/data/member/wal/*.wal")
+    with path.open("r+b") as file:
+        file.seek(600)
+        file.write(b"\xff" * 16)
+    message = run_hulmesh("up", "--state-dir", directory, check=False).stderr
+    assert "rm -r etcd/1/data/member" in message and "keeps serving" in message
+    with hulmesh.connect(directory, [0]) as client:
+        client.exchange(make_batches(client, 5))
 
 
 def test_root_takes_over_beside_a_reported_member_while_another_is_down(create_hosts):

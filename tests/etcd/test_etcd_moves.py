@@ -1,5 +1,6 @@
 """A member or its data is removed only on current evidence from etcd."""
 
+import shutil
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -110,3 +111,48 @@ def test_old_host_without_machines_starts_before_etcd_has_a_quorum(create_hosts,
     assert (tmp_path / "d/etcd/2/data/member").exists()  # Its removal needs a quorum.
     run_in_parallel(lambda name: hosts.run(name, "up"), "ab")
     hosts.run_step()
+
+
+def test_creation_finds_members_that_have_moved_to_unmarked_hosts(create_hosts):
+    hosts = create_hosts("--torus=2x1x3", a="z=0", b="z=1 deferred", c="z=2 deferred")
+    hosts.start("a")
+    for member, name in enumerate("bc", 1):
+        hosts.start(name, create=False)
+        hosts.run(name, "move-etcd", f"--member={member}")
+    hosts.run("a", "down", "--remove")
+    hosts.run("c", "down")
+    process = hosts.start("a", "--timeout=20", check=False)
+    assert process.returncode == 1 and "so the cluster exists" in process.stderr
+    hosts.run("c", "up", "--no-wait")
+    wait_until(lambda: sum(m["is_healthy"] for m in hosts.get_status("b")["etcd_members"]) == 2)
+    hosts.start("a")
+    for key in ("etcd_cluster_id", "etcd_host_indexes"):
+        assert hosts.read_deployment("a")[key] == hosts.read_deployment("b")[key]
+    hosts.run_step()
+
+
+def test_move_back_keeps_a_member_that_the_quorum_needs(create_hosts):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.run("d", "move-etcd", "--member=1", "--prepare-only")
+    hosts.run("c", "fault", "kill", "--etcd-member=2")
+    hosts.run_step()  # The two remaining members have a leader.
+    hosts.assert_refused("b", "would lose its quorum", "move-etcd", "--member=1")
+    hosts.run_step()
+
+
+def test_member_with_an_unfinished_move_can_be_recovered(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.run("d", "move-etcd", "--member=0", "--prepare-only")
+    wait_until(lambda: hosts.read_deployment("a")["etcd_host_indexes"][0] == 3)
+    result = hosts.run_step()
+    hosts.stop_all()
+    for path in ("b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_healthy"])
+    run_in_parallel(lambda name: hosts.run(name, "up"), "abcd")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(*result)

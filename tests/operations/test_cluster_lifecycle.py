@@ -219,7 +219,9 @@ def test_up_does_not_undo_a_concurrent_down(run_up, run_hulmesh, state_directory
     os.kill(read_pid(state_directory / "machines/3"), signal.SIGSTOP)
     with ThreadPoolExecutor(1) as executor:
         start = executor.submit(run_up, timeout=120, check=False)
-        lock_text = f":{state_directory.stat().st_ino} "
+        lock_path = state_directory / "commands.lock"
+        wait_until(lock_path.exists)
+        lock_text = f":{lock_path.stat().st_ino} "
         wait_until(lambda: lock_text in Path("/proc/locks").read_text())
         run_hulmesh("down", "--state-dir", state_directory)
         assert start.result().returncode == 1

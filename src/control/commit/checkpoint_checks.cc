@@ -3,7 +3,9 @@
 namespace hulmesh {
 namespace {
 
-constexpr const char* kRestoreCause = "etcd was restored from an old disk";
+constexpr const char* kRestoreCause =
+    "etcd was restored from an old disk, or recovered from a member that had missed an earlier "
+    "`hulmesh recover`, which you must then repeat";
 
 }  // namespace
 

@@ -24,6 +24,9 @@ class HistoryReader : private LogConsumer {
 
   [[nodiscard]] const LogReplica& GetReplica() const { return replica_; }
   [[nodiscard]] const LogHead& GetHead() const { return head_; }
+  [[nodiscard]] EtcdResponse RunRequest(const EtcdRequest& request) const {
+    return run_request_(request);
+  }
   // Both return the oldest record first.
   [[nodiscard]] std::vector<StepHistoryRecord> ListSteps(const HistoryFilter& filter) const;
   [[nodiscard]] std::vector<ClusterEvent> ListEvents(const HistoryFilter& filter) const;

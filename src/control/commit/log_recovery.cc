@@ -8,11 +8,9 @@
 namespace hulmesh {
 namespace {
 
-// Each is more than a cluster uses in a year. Step numbers stay below 2^53, and so exact in JSON,
-// for as many recoveries as the epochs allow.
+// Each is more than a cluster uses in a year.
 constexpr StepId kStepGap = 500'000'000'000;
 constexpr LogPosition kPositionGap = 10 * kStepGap;
-constexpr JobId kJobGap = kStepGap;
 constexpr Epoch kEpochGap = 5'000'000;
 // A member that has missed an earlier recovery would skip to the same numbers. So each number also
 // has a minimum that grows with the wall clock, faster than a cluster uses it.
@@ -20,6 +18,11 @@ constexpr UnixMilliseconds kClockOrigin = 1'735'689'600'000;  // 2025-01-01.
 constexpr std::uint64_t kMaxClockSeconds = 3'000'000'000;     // Leaves epochs for 100 recoveries.
 constexpr StepId kStepsPerSecond = 256'000;
 constexpr LogPosition kPositionsPerSecond = 10 * kStepsPerSecond;
+// Steps and jobs are divided into blocks. A block has one partition for the recoveries that follow
+// the clock, and one for those of each member that are ahead of it. A recovery starts in the first
+// half of a partition. Step numbers stay below 2^53, and so exact in JSON, for 700 recoveries.
+constexpr std::uint64_t kPartitionSize = 2 * kStepGap;
+constexpr std::uint64_t kBlockSize = (1 + kEtcdMemberCount) * kPartitionSize;
 // A process draws an odd incarnation, so none takes the recovery's epoch for its own.
 constexpr std::uint64_t kAbsentIncarnation = 2;
 
@@ -29,15 +32,27 @@ Number SkipNumbers(Number number, Number gap, std::uint64_t minimum) {
   return std::max<Number>((number / gap + 2) * gap, minimum);
 }
 
-Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now) {
+// Returns a step or job number that is more than kStepGap above `number`. A recovery from another
+// member returns a number of another partition, or one that the clock separates from this one.
+std::uint64_t SkipToUnusedNumber(std::uint64_t number, std::uint64_t seconds, int member) {
+  const std::uint64_t clock_count = seconds * kStepsPerSecond;
+  const std::uint64_t offset = clock_count % kStepGap;
+  const std::uint64_t clock_number = clock_count / kStepGap * kBlockSize + offset;
+  if (clock_number > number + kStepGap) return clock_number;
+  std::uint64_t member_number =
+      number / kBlockSize * kBlockSize + (1 + member) * kPartitionSize + offset;
+  while (member_number <= number + kStepGap) member_number += kBlockSize;
+  return member_number;
+}
+
+Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now, int member_index) {
   const std::uint64_t seconds = std::max<UnixMilliseconds>(now - kClockOrigin, 0) / 1000;
   Require<Error>(seconds <= kMaxClockSeconds, "this host's clock is past the year 2120; set it");
   EpochRecord record = registry.epochs.GetLatestRecord();
   const std::uint64_t known_step_count = registry.decided_step_count;
   registry.position = SkipNumbers(registry.position, kPositionGap, seconds * kPositionsPerSecond);
-  registry.decided_step_count = SkipNumbers(known_step_count, kStepGap, seconds * kStepsPerSecond);
-  registry.jobs.EndAllJobs(
-      SkipNumbers(registry.jobs.GetNextJobId(), kJobGap, seconds * kStepsPerSecond));
+  registry.decided_step_count = SkipToUnusedNumber(known_step_count, seconds, member_index);
+  registry.jobs.EndAllJobs(SkipToUnusedNumber(registry.jobs.GetNextJobId(), seconds, member_index));
   registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
   const auto machine_count = static_cast<int>(record.machines.size());
   registry.results.SkipSteps({known_step_count, registry.decided_step_count}, machine_count);
@@ -60,11 +75,11 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now) {
 }  // namespace
 
 LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, LogHead head,
-                            UnixMilliseconds now) {
+                            UnixMilliseconds now, int member) {
   Require<Error>(replica.GetRegistry().epochs.GetLatestRecord().epoch != 0,
                  "the member has no epoch of format version 2 or later");
   const std::uint64_t known_step_count = head.cursor.decided_step_count;
-  const Registry registry = MakeRecoveredRegistry(replica.GetRegistry(), now);
+  const Registry registry = MakeRecoveredRegistry(replica.GetRegistry(), now, member);
   HULMESH_CHECK(registry.decided_step_count % limits.archive_chunk_length == 0,
                 "step={} does not begin a chunk", registry.decided_step_count);
   head.epoch = registry.epoch;

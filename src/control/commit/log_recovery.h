@@ -15,8 +15,10 @@ struct LogRecovery {
 // epochs and positions have skipped every number that the lost entries can have used. No machine's
 // checkpoint is then ahead of the log. All jobs end, and all machines count as restarted. The known
 // outcomes stay until the holders have identified their copies. `replica` has the log up to `head`.
-// A later `now` gives higher numbers. Throws Error if the log has no epoch.
+// `member` is the index of the etcd member that has it. Recoveries from two members give disjoint
+// steps and jobs, even if one has missed the other, and then the later may be lower. Throws Error
+// if the log has no epoch.
 [[nodiscard]] LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica,
-                                          LogHead head, UnixMilliseconds now);
+                                          LogHead head, UnixMilliseconds now, int member);
 
 }  // namespace hulmesh

@@ -96,7 +96,8 @@ TEST_F(LogWriterTest, RecoveryOvertakesTheLostEntriesAndKeepsTheSettings) {
   KeyValueStore survivor = store_;
   ASSERT_TRUE(root_.WriteEpoch() && root_.WriteStep());
   const Process reader(survivor, 3);
-  const LogRecovery recovery = PlanLogRecovery(kLimits, reader.replica, reader.head, /*now=*/0);
+  const LogRecovery recovery =
+      PlanLogRecovery(kLimits, reader.replica, reader.head, /*now=*/0, /*member=*/0);
   for (const EtcdRequest& request : recovery.requests) survivor.ApplyRequest(request);
 
   Process successor(survivor, 5, MakeCheckpoint(root_.registry));
@@ -125,6 +126,36 @@ TEST(LogReaderTest, PagesOfLargeBatchesAreBoundedInBytes) {
   }
   EXPECT_EQ(successor.replica.GetCursor(), process.replica.GetCursor());
   EXPECT_GE(reader.GetMaxResponseBytes(), 3 << 20);
+}
+
+TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoStepOrJobNumber) {
+  constexpr std::uint64_t kMinDistance = 500'000'000'000;
+  const auto recover = [](KeyValueStore& store, UnixMilliseconds now, int member) {
+    const Process reader(store, 3);
+    const LogRecovery recovery = PlanLogRecovery(kLimits, reader.replica, reader.head, now, member);
+    for (const EtcdRequest& request : recovery.requests) store.ApplyRequest(request);
+    const Process successor(store, 5);
+    EXPECT_GT(recovery.next_step, reader.registry.decided_step_count + kMinDistance);
+    return std::array{recovery.next_step, successor.registry.jobs.GetNextJobId()};
+  };
+  // The first clock is unset. The common recovery puts the numbers ahead of the second.
+  for (const UnixMilliseconds now : {0LL, 1'800'000'000'000LL}) {
+    KeyValueStore common = store_;
+    recover(common, now, 0);
+    std::array<std::vector<std::uint64_t>, 2> first_numbers;
+    for (int member = 0; member < kEtcdMemberCount; ++member) {
+      KeyValueStore branch = common;
+      for (int count = 0; count < 3; ++count) {
+        const auto numbers = recover(branch, now, member);
+        for (const int kind : {0, 1}) first_numbers.at(kind).push_back(numbers.at(kind));
+      }
+    }
+    for (std::vector<std::uint64_t>& numbers : first_numbers) {
+      std::ranges::sort(numbers);
+      for (std::size_t index = 1; index < numbers.size(); ++index)
+        EXPECT_GE(numbers[index] - numbers[index - 1], kMinDistance);
+    }
+  }
 }
 
 }  // namespace

@@ -20,11 +20,6 @@ std::vector<CallRange> MakeIndex(const std::vector<Outcome>& outcomes) {
   return index;
 }
 
-void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, EtcdRequest& request) {
-  request.puts.push_back({MakeKey(KeySpace::kArchive, chunk), Encode(outcomes)});
-  request.puts.push_back({MakeKey(KeySpace::kIndex, chunk), Encode(MakeIndex(outcomes))});
-}
-
 // Deletes the chunks before `end_chunk` that no pin overlaps.
 void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_length,
                           std::uint64_t end_chunk, EtcdRequest& request) {
@@ -44,6 +39,11 @@ void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_l
 }
 
 }  // namespace
+
+void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, EtcdRequest& request) {
+  request.puts.push_back({MakeKey(KeySpace::kArchive, chunk), Encode(outcomes)});
+  request.puts.push_back({MakeKey(KeySpace::kIndex, chunk), Encode(MakeIndex(outcomes))});
+}
 
 void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, const LogBatch& batch,
                          EtcdRequest& request) {

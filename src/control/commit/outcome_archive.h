@@ -18,6 +18,9 @@ void AppendIncompleteChunk(const LogLimits& limits, const LogReplica& replica,
                            EtcdRequest& request);
 
 // True if enough steps have followed the latest RetentionAdvanced entry for another one.
+// Writes the outcomes of one chunk, in the order of their steps, and their index.
+void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, EtcdRequest& request);
+
 [[nodiscard]] bool IsRetentionDue(const LogLimits& limits, const Registry& registry);
 // Requires that all members have made the position of the latest marker durable.
 [[nodiscard]] RetentionAdvanced MakeRetentionEntry(const LogLimits& limits,

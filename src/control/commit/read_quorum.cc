@@ -29,7 +29,7 @@ std::vector<ReadQuorum::Query> ReadQuorum::TakeQueries() {
   // A checksum or a mark has identified the corrupt member, so the only other one that answers is
   // intact.
   const auto has_vote = [](const Member& member) {
-    return !member.answers.empty() && !member.is_marked;
+    return member.has_query_answer && !member.is_marked;
   };
   if (!result_ && !IsBusy() &&
       (has_checksum_error_ || std::ranges::any_of(members_, &Member::is_marked)) &&
@@ -42,7 +42,7 @@ std::vector<ReadQuorum::Query> ReadQuorum::TakeQueries() {
 std::optional<ReadQuorum::Query> ReadQuorum::SelectQuery(int member) {
   const Member& state = members_[member];
   if (state.is_busy || state.has_failed || HasReturnedResult(member)) return std::nullopt;
-  if (state.answers.empty()) return Query{member, kLatestRevision};
+  if (!state.has_query_answer) return Query{member, kLatestRevision};
   if (common_revision_ != kLatestRevision && !state.HasAnswerAt(common_revision_)) {
     return Query{member, common_revision_};
   }
@@ -69,7 +69,19 @@ void ReadQuorum::HandleValues(int member, Revision revision, std::vector<KeyValu
     }
   }
   members_[member].answers.push_back({revision, std::move(values)});
-  members_[member].is_busy = false;
+  members_[member].has_query_answer |= std::exchange(members_[member].is_busy, false);
+  AcceptUnanimousAnswer();
+}
+
+// No member could correct it, even if all are marked.
+void ReadQuorum::AcceptUnanimousAnswer() {
+  for (const Member& member : members_) {
+    if (result_ || member.answers.empty()) continue;
+    result_ = member.answers.front().values;
+    int count = 0;
+    for (int other = 0; other < std::ssize(members_); ++other) count += HasReturnedResult(other);
+    if (count < cluster_member_count_) result_.reset();
+  }
 }
 
 void ReadQuorum::HandleMissingRevision(int member, Revision revision) {
@@ -78,8 +90,9 @@ void ReadQuorum::HandleMissingRevision(int member, Revision revision) {
 }
 
 void ReadQuorum::HandleMemberCount(int member, int member_count) {
-  if (member_count == 1 && !result_) result_ = members_[member].answers.front().values;
+  cluster_member_count_ = member_count;
   members_[member].is_busy = false;
+  AcceptUnanimousAnswer();
 }
 
 void ReadQuorum::HandleChecksumError(int member) {

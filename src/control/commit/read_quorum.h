@@ -9,7 +9,7 @@ namespace hulmesh {
 
 // One read that is complete once two etcd members have returned the same values. Each member
 // answers from its own database, in which a corrupt key looks absent or has an earlier value. The
-// result is linearizable if at most one member is corrupt. Uses no socket or clock.
+// result is linearizable if at most one corrupt member lacks a mark. Uses no socket or clock.
 // Design: journal/etcd-corruption.md.
 class ReadQuorum {
  public:
@@ -30,14 +30,15 @@ class ReadQuorum {
   // the Raft log, so that an intact member has each revision that another has returned.
   [[nodiscard]] std::vector<Query> TakeQueries();
 
-  // `revision` is that of `values`. The answer to a write may precede the first TakeQueries.
+  // `revision` is that of `values`. The answer to a write may precede the first TakeQueries. It has
+  // no marks, so the member is queried too.
   void HandleValues(int member, Revision revision, std::vector<KeyValue> values);
   // The member has not reached the query's `revision`.
   void HandleMissingRevision(int member, Revision revision);
   void HandleMemberCount(int member, int member_count);
   void HandleChecksumError(int member);
-  // Precedes HandleValues if the answer has the mark with which the others have reported `member`
-  // as corrupt.
+  // Precedes HandleValues if the answer has a corrupt key, or the mark with which the others have
+  // reported `member` as corrupt.
   void HandleCorruptionMark(int member) { members_[member].is_marked = true; }
   void HandleFailure(int member);
 
@@ -58,14 +59,17 @@ class ReadQuorum {
     std::vector<Answer> answers;
     bool is_busy = false;
     bool has_failed = false;
+    bool has_query_answer = false;
     bool is_marked = false;  // It has no vote, since it may have passed its database to another.
 
     [[nodiscard]] bool HasAnswerAt(Revision revision) const;
   };
 
   [[nodiscard]] std::optional<Query> SelectQuery(int member);
+  void AcceptUnanimousAnswer();
 
   std::vector<Member> members_;
+  int cluster_member_count_ = static_cast<int>(members_.size());
   std::optional<std::vector<KeyValue>> result_;
   // At which members are compared whose latest values differ, or kLatestRevision.
   Revision common_revision_ = kLatestRevision;

@@ -69,6 +69,37 @@ TEST_F(ReadQuorumTest, FailsIfOnlyTwoMembersAnswerAndDiffer) {
   EXPECT_FALSE(quorum_.GetResult());
 }
 
+TEST_F(ReadQuorumTest, TwoMarkedMembersDoNotOutvoteTheThird) {
+  for (const int member : {0, 1}) {
+    quorum_.HandleCorruptionMark(member);
+    quorum_.HandleValues(member, 7, {});
+  }
+  EXPECT_FALSE(quorum_.GetResult());
+  quorum_.HandleValues(2, 7, MakeHead(7));
+  EXPECT_THAT(quorum_.TakeQueries(), IsEmpty());
+  EXPECT_EQ(GetHead(), 7);
+}
+
+TEST_F(ReadQuorumTest, AcceptsUnanimousAnswerOfMarkedMembers) {
+  for (const int member : {0, 1, 2}) {
+    EXPECT_FALSE(quorum_.GetResult());
+    quorum_.HandleCorruptionMark(member);
+    quorum_.HandleValues(member, 7, MakeHead(7));
+  }
+  EXPECT_EQ(GetHead(), 7);
+}
+
+TEST(ReadQuorumAfterWriteTest, AnswerToWriteIsNotTheOnlyVote) {
+  ReadQuorum quorum(kMemberCount);
+  quorum.HandleValues(0, 7, MakeHead(6));
+  EXPECT_THAT(quorum.TakeQueries(), ElementsAre(Query{0, 0}, Query{1, 0}, Query{2, 0}));
+  quorum.HandleFailure(0);
+  quorum.HandleChecksumError(1);
+  quorum.HandleFailure(2);
+  EXPECT_THAT(quorum.TakeQueries(), IsEmpty());
+  EXPECT_FALSE(quorum.GetResult());
+}
+
 TEST_F(ReadQuorumTest, TrustsTheUnmarkedOfTwoMembers) {
   quorum_.HandleFailure(2);
   quorum_.HandleCorruptionMark(0);

@@ -16,6 +16,7 @@ class ClientChannel {
   // Returns whether the client has a runnable thread, or has sent input that the node has not read.
   // False if that is unknown.
   [[nodiscard]] virtual bool IsClientRunnable(ConnectionId /*connection*/) const { return false; }
+  [[nodiscard]] virtual bool IsClientOwner(ConnectionId /*connection*/) const { return true; }
 
   template <typename Message>
   void SendMessage(ConnectionId connection, const Message& message) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "base/check.h"
 #include "io/files.h"
 #include "io/retry.h"
@@ -12,6 +14,7 @@
 #include "operations/cluster/etcd_changes.h"
 #include "operations/cluster/etcd_health.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/etcd_recovery.h"
 #include "operations/cluster/fault_injection.h"
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/host_checks.h"
@@ -23,11 +26,15 @@
 #include "operations/etcd/etcd_gateway.h"
 #include "operations/etcd/settings_record.h"
 #include "runtime/cluster_log.h"
+#include "runtime/daemon.h"
 
 namespace hulmesh {
 namespace {
 
 namespace fs = std::filesystem;
+
+// For the guard of a killed `up`, which holds the lock until it has cleaned up.
+constexpr Duration kStateLockTimeout = std::chrono::seconds(5);
 
 // A removal leaves mount points and their ancestors, as directories without files.
 bool HasFiles(const fs::path& path) {
@@ -46,6 +53,9 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
             "state directory {} is stale: it has {} but no cluster.json; delete it or use another",
             state_directory.GetRoot().native(), path.filename().native());
   }
+  Require(options.deployment || config.host_indexes.empty(),
+          "--settings describes several hosts, and this state directory is new; add --host-file, "
+          "--host and --credentials");
   if (!options.deployment) return MakeLoopbackDeployment(config);
   Require(options.deployment->host_ips.size() == 1 || !options.credentials_directory.empty(),
           "several hosts need --credentials; create them once with `hulmesh credentials`");
@@ -97,7 +107,7 @@ void ApplyHostFile(const StateDirectory& state_directory, const Deployment& requ
 
 // A saved address may come from a corrupt record of an earlier release, which has no checksum. So
 // this also applies a record of the saved generation again, if the host file confirms its address.
-void AnnounceHostWithHostFile(const StateDirectory& state_directory, const ClusterConfig& config,
+bool AnnounceHostWithHostFile(const StateDirectory& state_directory, const ClusterConfig& config,
                               const Deployment& requested, Deployment& deployment) {
   const Deployment saved = deployment;
   std::vector<int> contradicted_hosts;
@@ -108,18 +118,20 @@ void AnnounceHostWithHostFile(const StateDirectory& state_directory, const Clust
       --generation;
     }
   }
-  AnnounceHost(state_directory, config, ListEtcdAddresses(requested), deployment);
+  const bool has_quorum =
+      AnnounceHost(state_directory, config, ListEtcdAddresses(requested), deployment);
   for (const int host : contradicted_hosts) {
     if (deployment.host_generations[host] > saved.host_generations.at(host)) continue;
     deployment.host_generations[host] = saved.host_generations.at(host);
     if (deployment.host_ips[host] != requested.host_ips[host])
       deployment.SetAddress(host, saved.host_ips[host], "");
   }
+  return has_quorum;
 }
 
 Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
                                     const ClusterConfig& config, const LaunchOptions& options,
-                                    bool is_stopped) {
+                                    bool is_stopped, bool& has_quorum) {
   return UpdateDeployment(state_directory, [&](Deployment& deployment) {
     Require(is_stopped || options.link_ips.empty() || options.link_ips == deployment.link_ips,
             "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
@@ -129,11 +141,9 @@ Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
       ApplyHostFile(state_directory, *options.deployment, is_stopped, deployment);
     if (is_stopped) ResolveHostAddresses(deployment);
     ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListLocalEtcdIps());
-    if (options.deployment) {
-      AnnounceHostWithHostFile(state_directory, config, *options.deployment, deployment);
-    } else {
-      AnnounceHost(state_directory, config, {}, deployment);
-    }
+    has_quorum = options.deployment ? AnnounceHostWithHostFile(state_directory, config,
+                                                               *options.deployment, deployment)
+                                    : AnnounceHost(state_directory, config, {}, deployment);
   });
 }
 
@@ -253,6 +263,17 @@ void KillEtcdMembersWithoutData(const StateDirectory& state_directory,
   }
 }
 
+// Precedes the start of the nodes, which drop a copy whose outcome etcd lacks.
+void ImportOutcomesOfRemovedMembers(const StateDirectory& state_directory,
+                                    const Deployment& deployment, const fs::path& executable) {
+  for (const int member : ListLocalMembersWithData(state_directory, deployment)) {
+    if (!FindProcess(state_directory.GetEtcdPidPath(member)) &&
+        DetectRemovedEtcdMember(state_directory, member)) {
+      ImportOutcomesOfOldMember(state_directory, member, executable);
+    }
+  }
+}
+
 // A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
 // members start one after another.
 void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
@@ -265,11 +286,37 @@ void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int
   }
 }
 
+// The first command adopts the cluster's settings only if etcd answers it, so later ones do so too,
+// until a node has served or the operator has chosen a setting.
+std::optional<ClusterConfig> FindSettingsToAdopt(const StateDirectory& state_directory,
+                                                 const ClusterConfig& requested_config,
+                                                 const Deployment& deployment,
+                                                 const LaunchOptions& options) {
+  if (!deployment.has_unchecked_settings || deployment.has_copied_settings ||
+      options.has_settings_file || !deployment.explicit_setting_keys.empty() ||
+      (!options.deployment && !options.flag_setting_keys.empty()) ||
+      std::ranges::any_of(ListPidPaths(state_directory),
+                          [](const fs::path& path) { return FindProcess(path).has_value(); })) {
+    return std::nullopt;
+  }
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+  try {
+    ClusterConfig config = ReadClusterSettings(requested_config, deployment, gateway);
+    const bool is_own_cluster =
+        deployment.etcd_cluster_id.empty() || deployment.etcd_cluster_id == gateway.GetClusterId();
+    if (is_own_cluster && !ListChangedSettings(requested_config, config).empty()) return config;
+  } catch (const Error&) {
+    // The nodes repeat the comparison, and log its result.
+  }
+  return std::nullopt;
+}
+
 LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
                                    const ClusterConfig& requested_config,
                                    const LaunchOptions& options) {
   ValidateClusterConfig(requested_config);
-  const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
+  const StateLock lock(state_directory.GetRoot(), std::min(options.timeout, kStateLockTimeout));
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
   if (options.client_group && !options.client_group->empty()) {
     ValidateClientGroup(*options.client_group);
@@ -277,8 +324,9 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
   Deployment deployment = is_new ? PlanNewCluster(state_directory, requested_config, options)
                                  : LoadDeployment(state_directory);
   const std::optional<ClusterConfig> running_config =
-      is_new ? FindRunningCluster(requested_config, options.credentials_directory, deployment)
-             : std::nullopt;
+      is_new ? FindRunningCluster(requested_config, options.credentials_directory,
+                                  options.may_create_cluster, deployment)
+             : FindSettingsToAdopt(state_directory, requested_config, deployment, options);
   const ClusterConfig& config = running_config ? *running_config : requested_config;
   if (is_new && options.may_create_cluster && !running_config)
     RequireInitialEtcdHosts(config, deployment);
@@ -301,7 +349,11 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
     changed_keys = CheckSettingChanges(state_directory, config, was_stopped);
     if (options.has_settings_file)
       ValidateSettingsFile(state_directory, config, deployment, options);
-    deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
+    bool has_quorum = false;
+    deployment =
+        UpdateExistingDeployment(state_directory, config, options, was_stopped, has_quorum);
+    if (has_quorum && has_other_hosts)
+      ImportOutcomesOfRemovedMembers(state_directory, deployment, options.executable);
     retained_members = RemoveMovedEtcdMembers(state_directory, deployment);
     KillEtcdMembersWithoutData(state_directory, deployment);
   }
@@ -315,14 +367,18 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
                        fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
   }
 
+  if (running_config) changed_keys.clear();  // The operator has not chosen them.
   if (!is_new) RecordExplicitSettings(state_directory, config, options, changed_keys, was_stopped);
 
   std::optional<ClusterGuard> guard;
   if (is_new || (was_stopped && !has_other_hosts)) {
-    guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
-                  options.executable);
+    guard.emplace(state_directory, is_new ? Removal::kUnusedCluster : Removal::kNothing,
+                  options.executable, lock.GetDescriptor());
   }
-  if (is_new) CreateClusterFiles(state_directory, config, deployment, options);
+  if (is_new) {
+    WritePrivateFile(GetUnusedMarkerPath(state_directory), "", Durability::kCached);
+    CreateClusterFiles(state_directory, config, deployment, options);
+  }
   if (options.may_create_cluster) AllowClusterCreation(state_directory, deployment);
   // A spare takes its name only now that nothing on this host keeps it from starting.
   if (running_config) AnnounceHostToQuorum(state_directory, config);
@@ -337,7 +393,7 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
   if (guard && has_other_hosts) {
     // Other hosts may come to rely on this host's data before its start fails.
     guard->Dismiss();
-    guard.emplace(state_directory, Removal::kNothing, options.executable);
+    guard.emplace(state_directory, Removal::kNothing, options.executable, lock.GetDescriptor());
   }
   if (options.last_stage >= LaunchStage::kSpawned && missing.GetCount() > 0) {
     AppendToClusterLog(state_directory,
@@ -363,11 +419,21 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
   }
   const Time start = ReadClock();
   Readiness readiness{.is_host_serving = true};
-  if (options.last_stage == LaunchStage::kServing) {
-    readiness = WaitUntilServing(state_directory, options.timeout,
-                                 is_new ? options.timeout : kRestartGracePeriod);
+  // A host that joins a running cluster need not wait for the hosts that are down.
+  const bool needs_all_hosts = is_new && (options.may_create_cluster || !running_config);
+  try {
+    if (options.last_stage == LaunchStage::kServing) {
+      readiness = WaitUntilServing(state_directory, options.timeout,
+                                   needs_all_hosts ? options.timeout : kRestartGracePeriod);
+    }
+  } catch (const Error& error) {
+    // The exit of one process must not stop an existing cluster that serves without it.
+    if (is_new || !guard || !WaitUntilAnyNodeServes(state_directory, options.timeout)) throw;
+    guard->Dismiss();
+    throw Error(fmt::format("{}; the cluster keeps serving", error.what()));
   }
-  const bool has_succeeded = readiness.deficit.empty() || (readiness.is_host_serving && !is_new);
+  const bool has_succeeded =
+      readiness.deficit.empty() || (readiness.is_host_serving && !needs_all_hosts);
   const bool keeps_running =
       !guard || has_succeeded || (readiness.is_host_serving && has_other_hosts);
   if (guard && keeps_running) guard->Dismiss();
@@ -380,6 +446,7 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
       !missing.machines.empty() && !running_config) {
     AnnounceHostToQuorum(state_directory, config);  // etcd may have had no quorum before.
   }
+  fs::remove(GetUnusedMarkerPath(state_directory));
   CreateStartReserve(state_directory);
   return {
       missing.GetCount(), readiness.deficit,

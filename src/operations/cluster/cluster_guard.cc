@@ -17,6 +17,7 @@
 #include "operations/cluster/state_changes.h"
 #include "operations/deployment/credentials.h"
 #include "runtime/cluster_log.h"
+#include "runtime/daemon.h"
 
 namespace hulmesh {
 namespace {
@@ -73,14 +74,19 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
   if (process_count > 0) {
     AppendToClusterLog(state_directory, fmt::format("stopped {} processes", process_count));
   }
-  if (removal == Removal::kNothing) return process_count;
+  if (removal == Removal::kNothing ||
+      (removal == Removal::kUnusedCluster &&
+       !std::filesystem::exists(GetUnusedMarkerPath(state_directory)))) {
+    return process_count;
+  }
   ReleaseStartReserve(state_directory);
   for (const std::filesystem::path& path :
        {state_directory.GetConfigPath(), state_directory.GetMachinesRoot(),
         state_directory.GetEtcdRoot(), state_directory.GetCredentialsDirectory(),
         GetAlternateDirectory(state_directory.GetCredentialsDirectory()),
         GetRotationScratchDirectory(state_directory), state_directory.GetDeploymentPath(),
-        GetDeploymentLockPath(state_directory)}) {
+        GetDeploymentLockPath(state_directory), GetUnusedMarkerPath(state_directory),
+        GetStateLockPath(state_directory.GetRoot())}) {
     RemoveDirectoryTree(path);
   }
   if (removal == Removal::kAll) {
@@ -91,7 +97,10 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
 }
 
 ClusterGuard::ClusterGuard(const StateDirectory& state_directory, Removal removal,
-                           const std::filesystem::path& executable) {
+                           const std::filesystem::path& executable,
+                           const FileDescriptor& state_lock) {
+  HULMESH_CHECK(state_lock.IsOpen() == (removal != Removal::kAll), "removal={} with lock={}",
+                static_cast<int>(removal), state_lock.Get());
   std::array<int, 2> sockets{};
   CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()),
                   "create a socket pair");
@@ -101,7 +110,8 @@ ClusterGuard::ClusterGuard(const StateDirectory& state_directory, Removal remova
                                                 "--state-dir", state_directory.GetRoot(), "--guard",
                                                 std::to_string(static_cast<int>(removal))},
                                   .log_path = state_directory.GetLogPath(),
-                                  .input_descriptor = helper_end.Get()});
+                                  .input_descriptor = helper_end.Get(),
+                                  .inherited_descriptor = state_lock.Get()});
   while (guard_slots[slot_].is_used.exchange(true)) {
     ++slot_;
     Require(slot_ < guard_slots.size(), "one process can own at most {} clusters", slot_);
@@ -125,7 +135,12 @@ void RunGuardProcess(const StateDirectory& state_directory, Removal removal) {
   std::ignore = std::signal(SIGINT, SIG_IGN);
   std::ignore = std::signal(SIGTERM, SIG_IGN);
   char dismissal = 0;
-  if (read(STDIN_FILENO, &dismissal, 1) != 1) CleanUpCluster(state_directory, removal);
+  if (read(STDIN_FILENO, &dismissal, 1) == 1) return;
+  // After `down --remove`, the directory may hold the cluster of a later command.
+  if (removal != Removal::kAll &&
+      !IsStateLockCurrent(state_directory.GetRoot(), kInheritedDescriptor))
+    return;
+  CleanUpCluster(state_directory, removal);
 }
 
 }  // namespace hulmesh

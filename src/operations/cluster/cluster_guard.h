@@ -7,8 +7,9 @@
 
 namespace hulmesh {
 
-// What is deleted after the processes have ended.
-enum class Removal : std::uint8_t { kNothing, kAllButLog, kAll };
+// What is deleted after the processes have ended. kUnusedCluster keeps the log, and keeps
+// everything once a client has connected.
+enum class Removal : std::uint8_t { kNothing, kUnusedCluster, kAll };
 
 // Ends the cluster's processes on this host and deletes its files, but no others. Returns the
 // number of processes.
@@ -21,10 +22,13 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal);
 // Cleans up a cluster when the guard is destroyed or its process ends, even by SIGKILL. The work is
 // done by a helper process, `hulmesh down --guard`, when its stdin reaches the end. SIGINT, SIGTERM
 // and SIGHUP wait for it, unless the program handles or ignores them.
+//
+// The helper shares `state_lock`, the descriptor of a StateLock, so no other command starts a
+// cluster there before it has ended. Only Removal::kAll, for a temporary directory, needs no lock.
 class ClusterGuard {
  public:
   ClusterGuard(const StateDirectory& state_directory, Removal removal,
-               const std::filesystem::path& executable);
+               const std::filesystem::path& executable, const FileDescriptor& state_lock = {});
   ClusterGuard(const ClusterGuard&) = delete;
   ClusterGuard& operator=(const ClusterGuard&) = delete;
   ~ClusterGuard();

@@ -56,7 +56,7 @@ void SpawnLocalNodes(const StateDirectory& state_directory,
                                 state_directory.GetRoot(), std::string(kForkNodesFlag)},
                   .log_path = state_directory.GetLogPath(),
                   .pid_path = pid_path});
-  std::filesystem::remove(pid_path);
+  DeletePidFile(pid_path);
   Require<Error>(has_succeeded, "cannot start the nodes; see {}",
                  state_directory.GetLogPath().native());
 }

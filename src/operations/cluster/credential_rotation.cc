@@ -26,6 +26,7 @@
 #include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
+#include "operations/etcd/value_checksum.h"
 #include "runtime/cluster_log.h"
 
 namespace hulmesh {
@@ -71,7 +72,7 @@ class CredentialRotator {
   CredentialRotator(const StateDirectory& state_directory, const RotationOptions& options)
       : state_directory_(state_directory), options_(options) {
     RequireUnreplacedHost(deployment_);
-    std::ignore = LockWhenFree();  // Also checks the user.
+    LockWhenFree();  // Also checks the user.
     ValidateCredentials(options.credentials_directory, deployment_.ListEtcdIps());
     target_ = LoadLinkKey(options.credentials_directory);
     for (const std::string& name : options.ignored_hosts) {
@@ -166,7 +167,7 @@ class CredentialRotator {
     } catch (const IoError&) {
       return;  // FindStage names the unfinished rotation.
     }
-    const FileDescriptor lock = LockWhenFree();
+    const auto lock = LockWhenFree();
     if (has_other_rotation()) DeleteAlternate();
   }
 
@@ -225,7 +226,7 @@ class CredentialRotator {
     try {
       std::ignore = EtcdGateway(ListEtcdAddresses(deployment_), own_directory_,
                                 EtcdConnection::kTransferTimeout)
-                        .ReadKeys(kBarrierKey);
+                        .ReadRevision(kBarrierKey);
       return true;
     } catch (const IoError&) {
       return false;
@@ -241,7 +242,7 @@ class CredentialRotator {
 
   // A crash after the last rename of a rotation leaves the old credentials there.
   void DeleteScratchDirectory() {
-    const FileDescriptor lock = LockWhenFree();
+    const auto lock = LockWhenFree();
     fs::remove_all(GetRotationScratchDirectory(state_directory_));
   }
 
@@ -272,7 +273,7 @@ class CredentialRotator {
   // has finished, a host that has not begun enters the last stage, since no `rotate` would report
   // its interruption.
   RotationStage EnterNextStage(RotationStage stage, bool has_cluster_finished) {
-    const FileDescriptor lock = LockWhenFree();
+    const auto lock = LockWhenFree();
     Require<Error>(FindStage() == stage, "another `hulmesh rotate` runs on this host");
     const fs::path scratch_directory = GetRotationScratchDirectory(state_directory_);
     fs::remove_all(scratch_directory);
@@ -300,7 +301,7 @@ class CredentialRotator {
   void RestartOutdatedMembers(RotationStage stage) {
     for (const int member : deployment_.GetLocalEtcdMembers()) {
       {
-        const FileDescriptor lock = LockWhenFree();
+        const auto lock = LockWhenFree();
         FinishEtcdMemberRestart(state_directory_, member, options_.executable, deadline_);
       }
       if (!FindProcess(state_directory_.GetEtcdPidPath(member)) ||
@@ -312,12 +313,18 @@ class CredentialRotator {
         hosts.erase(hosts.lower_bound(deployment_.local_host_index), hosts.end());
         return DescribeLaggingHosts(hosts, stage);
       });
-      const FileDescriptor lock = LockWhenFree();
+      const auto lock = LockWhenFree();
       // Without the authority's key, the new certificate has no DNS name for the peer URL.
       AnnounceHostToQuorum(state_directory_, config_);
       RestartEtcdMember(state_directory_, member, options_.executable, deadline_,
                         options_.report_progress);
     }
+  }
+
+  void WriteRecord(const std::string& key, const std::string& record,
+                   const std::optional<EtcdGateway::Condition>& condition = {}) {
+    const Bytes value = AppendChecksum(key, {record.begin(), record.end()});
+    GetGateway().WriteKeys({{key, {value.begin(), value.end()}}}, condition);
   }
 
   void PublishStage(RotationStage stage) {
@@ -326,7 +333,7 @@ class CredentialRotator {
       if (key != target_) record += " " + key.GetFingerprint();
     }
     Retry([&] {
-      GetGateway().WriteKeys({{MakeHostKey(deployment_.local_host_index), record}});
+      WriteRecord(MakeHostKey(deployment_.local_host_index), record);
       return "";
     });
   }
@@ -337,9 +344,9 @@ class CredentialRotator {
     Retry([&] {
       const RotationRecord record = ParseRecord(GetGateway().ReadKeys(key)[key].value);
       if (IsPartialRotation(record) && record.target_fingerprint != target_.GetFingerprint()) {
-        GetGateway().WriteKeys({{key, fmt::format("{} {} {}", record.target_fingerprint,
-                                                  static_cast<int>(RotationStage::kNotBegun),
-                                                  record.previous_fingerprint)}});
+        WriteRecord(key, fmt::format("{} {} {}", record.target_fingerprint,
+                                     static_cast<int>(RotationStage::kNotBegun),
+                                     record.previous_fingerprint));
       }
       return "";
     });
@@ -348,9 +355,15 @@ class CredentialRotator {
   // Returns whether the barrier of the last stage was found.
   bool WaitForBarrier(RotationStage stage) {
     EtcdGateway::Entry barrier;
+    std::string barrier_revision;
     Time complete_time = kNever;  // Since when all required hosts have reached `stage`.
     Retry([&]() -> std::string {
-      barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
+      // A read of two members passes through the Raft log, which the polls of all hosts would fill.
+      if (const std::string revision = GetGateway().ReadRevision(kBarrierKey);
+          revision != barrier_revision || ReadClock() >= deadline_) {
+        barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
+        barrier_revision = revision;
+      }
       if (HasReached(barrier.value, stage)) return "";
       if (deployment_.GetLocalEtcdMembers().empty() && ReadClock() < deadline_) {
         return "the other hosts are behind";
@@ -362,10 +375,9 @@ class CredentialRotator {
           !ListLaggingHosts(ListAllHosts(), stage).empty()) {
         return "an absent host may still be joining with the old credentials";
       }
-      return GetGateway().WriteKeys({{kBarrierKey, FormatRecord(stage)}},
-                                    {{kBarrierKey, barrier.revision}})
-                 ? ""
-                 : "another host has written the barrier";
+      WriteRecord(kBarrierKey, FormatRecord(stage), {{kBarrierKey, barrier.stored_value}});
+      barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
+      return HasReached(barrier.value, stage) ? "" : "another host has written the barrier";
     });
     return HasReached(barrier.value, RotationStage::kFinished);
   }
@@ -485,10 +497,10 @@ class CredentialRotator {
   }
 
   // The lock is not held while waiting, because the rotation may be waiting for an `up`.
-  FileDescriptor LockWhenFree() {
-    FileDescriptor lock;
+  std::unique_ptr<StateLock> LockWhenFree() {
+    std::unique_ptr<StateLock> lock;
     Retry([&] {
-      lock = LockStateDirectory(state_directory_.GetRoot());
+      lock = std::make_unique<StateLock>(state_directory_.GetRoot());
       return "";
     });
     return lock;

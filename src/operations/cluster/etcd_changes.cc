@@ -7,6 +7,7 @@
 #include "operations/cluster/etcd_health.h"
 #include "operations/cluster/etcd_member.h"
 #include "operations/cluster/etcd_program.h"
+#include "operations/cluster/etcd_recovery.h"
 #include "operations/cluster/host_checks.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
@@ -76,10 +77,15 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   planned.etcd_host_indexes.at(member) = planned.local_host_index;
   ValidateCredentials(credentials, planned.ListEtcdIps());
   std::ignore = FindEtcdProgram();
-  // The member may have run here before.
-  KillProcesses(std::array{state_directory.GetEtcdPidPath(member)});
+  // After an unfinished move away from here, the member still runs and votes on this host.
+  const std::filesystem::path pid_path = state_directory.GetEtcdPidPath(member);
+  if (FindProcess(pid_path)) {
+    PrepareMemberStop(state_directory, member);
+    KillProcesses(std::array{pid_path});
+  }
   CheckPorts(config, planned, {.etcd_members = {member}});
   PrepareMemberStop(state_directory, member);
+  ImportOutcomesOfOldMember(state_directory, member);
 
   // The other two have a quorum, so it loses nothing if etcd still counts this copy.
   RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
@@ -117,9 +123,10 @@ std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
     }
     // Its successor answers on the client port only after it has joined.
     if (HasEtcdData(state_directory, member) &&
-        !CompletesQuorumRead(state_directory, deployment, member)) {
+        !CompletesQuorumWrite(state_directory, deployment, member)) {
       retained_members.push_back(member);
     } else {
+      ImportOutcomesOfOldMember(state_directory, member);
       RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
     }
   }

@@ -12,7 +12,6 @@
 #include "base/check.h"
 #include "io/retry.h"
 #include "operations/deployment/deployment.h"
-#include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
 #include "operations/etcd/etcd_integrity.h"
 
@@ -21,6 +20,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kFastResponseTimeout{400};
 constexpr std::chrono::seconds kLeaderChangeTimeout{5};
+constexpr int kMaxAttemptCount = 4;
 
 void BlockSigpipe() {
   sigset_t signals;
@@ -29,18 +29,56 @@ void BlockSigpipe() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+// Repeats `attempt` with a new connection after an IoError, since a few lost packets fail one. It
+// gets the timeout of a response. Rethrows the error once the port proves to be closed or silent,
+// or after the time for which a root waits too.
+template <typename Attempt>
+void RepeatAfterPacketLoss(const TcpAddress& address, const Attempt& attempt) {
+  const Time deadline = ReadClock() + EtcdConnection::kTransferTimeout;
+  for (int count = 1;; ++count) {
+    try {
+      return attempt(count == 1 ? kConnectionTimeout : EtcdConnection::kTransferTimeout);
+    } catch (const IoError&) {
+      if (count == kMaxAttemptCount || ReadClock() >= deadline ||
+          !IsAnyPortOpen(std::array{address}))
+        throw;
+    }
+  }
+}
+
+// Throws Error if the response is from another etcd than the one of this host.
+void RequireOwnCluster(const Deployment& deployment, const nlohmann::json& response) {
+  Require<Error>(deployment.etcd_cluster_id.empty() ||
+                     response.at("header").at("cluster_id") == deployment.etcd_cluster_id,
+                 "it belongs to another etcd cluster; if that one is obsolete, run `hulmesh down "
+                 "--remove` and `hulmesh up` without --create on its host");
+}
+
+// Throws Error unless a quorum has synced a new entry of the Raft log, and the member has applied
+// it.
+void RunEmptyWrite(const StateDirectory& state_directory, const Deployment& deployment, int member,
+                   std::chrono::milliseconds timeout) {
+  EtcdConnection connection(deployment.GetEtcdClientAddress(member),
+                            state_directory.GetCredentialsDirectory(), timeout);
+  RequireOwnCluster(deployment, PostEmptyWrite(connection));
+}
+
 EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
                                   const Deployment& deployment, int member) {
   BlockSigpipe();
   EtcdMemberHealth health{.member = member};
+  const TcpAddress address = deployment.GetEtcdClientAddress(member);
   try {
-    EtcdConnection connection(deployment.GetEtcdClientAddress(member),
-                              state_directory.GetCredentialsDirectory(), kConnectionTimeout);
-    const nlohmann::json status = connection.Post("/v3/maintenance/status", "{}");
-    health.member_id = status.at("header").at("member_id");
-    health.is_leader = status.value("leader", "") == health.member_id;
-    if (status.contains("errors")) health.error = status.at("errors").at(0);
-    if (health.IsHealthy()) VerifyMemberData(connection, health.member_id);
+    RepeatAfterPacketLoss(address, [&](std::chrono::milliseconds timeout) {
+      EtcdConnection connection(address, state_directory.GetCredentialsDirectory(), timeout);
+      const nlohmann::json status = connection.Post("/v3/maintenance/status", "{}");
+      health.member_id = status.at("header").at("member_id");
+      RequireOwnCluster(deployment, status);
+      health.is_leader = status.value("leader", "") == health.member_id;
+      health.error =
+          status.contains("errors") ? status.at("errors").at(0).get<std::string>() : std::string();
+      if (health.IsHealthy()) VerifyMemberData(connection, health.member_id);
+    });
   } catch (const CorruptData& error) {
     health.error = fmt::format("{}; {}", error.what(), DescribeEtcdRepair(deployment, member));
   } catch (const std::exception& error) {
@@ -74,15 +112,30 @@ std::chrono::duration<double> MeasureSyncDuration(const StateDirectory& state_di
   }
 }
 
-// Returns an empty string if each of `members` completes a quorum read, and one of them leads.
+// Slow followers or a slow network delay a write too, so only the leader's syncs are evidence.
+// Returns an empty string without that.
+std::string DescribeSlowLeader(const StateDirectory& state_directory, const Deployment& deployment,
+                               int member) {
+  try {
+    RunEmptyWrite(state_directory, deployment, member, kFastResponseTimeout);
+    return "";
+  } catch (const Error&) {
+    const auto duration = MeasureSyncDuration(state_directory, deployment, member);
+    return duration < kFastResponseTimeout
+               ? ""
+               : fmt::format("its disk takes {:.1f} s for a sync", duration.count());
+  }
+}
+
+// Returns an empty string if each of `members` completes a write, and one of them leads.
 std::string DescribeQuorumFailure(const StateDirectory& state_directory,
                                   std::span<const int> members) {
   const Deployment deployment = LoadDeployment(state_directory);
   for (const int member : members) {
-    if (!CompletesQuorumRead(state_directory, deployment, member))
+    if (!CompletesQuorumWrite(state_directory, deployment, member))
       return fmt::format("member {} is stalled or cannot reach the leader", member);
   }
-  // After an election, the reads may have passed through a member that stops.
+  // After an election, the writes may have passed through a member that stops.
   const bool has_leader =
       std::ranges::any_of(ReadEtcdHealth(state_directory, members), &EtcdMemberHealth::is_leader);
   return has_leader ? "" : "no other member is the leader";
@@ -90,13 +143,14 @@ std::string DescribeQuorumFailure(const StateDirectory& state_directory,
 
 }  // namespace
 
-bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment& deployment,
-                         int member, std::chrono::milliseconds timeout) {
-  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                      state_directory.GetCredentialsDirectory(), timeout);
+bool CompletesQuorumWrite(const StateDirectory& state_directory, const Deployment& deployment,
+                          int member) {
   try {
-    std::ignore = ReadDeploymentVersion(gateway);
-  } catch (const IoError&) {
+    RepeatAfterPacketLoss(deployment.GetEtcdClientAddress(member),
+                          [&](std::chrono::milliseconds timeout) {
+                            RunEmptyWrite(state_directory, deployment, member, timeout);
+                          });
+  } catch (const Error&) {
     return false;
   }
   return true;
@@ -124,28 +178,22 @@ std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directo
 
 std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(const StateDirectory& state_directory,
                                                      std::vector<EtcdMemberHealth> members) {
-  const auto leader = std::ranges::find_if(members, &EtcdMemberHealth::is_leader);
-  if (leader == members.end() || !std::ranges::all_of(members, &EtcdMemberHealth::IsHealthy))
-    return members;
-  BlockSigpipe();
+  if (std::ranges::none_of(members, &EtcdMemberHealth::IsHealthy)) return members;
   const Deployment deployment = LoadDeployment(state_directory);
-  // Slow followers or a slow network delay this read too, so only the leader's syncs are evidence.
-  if (!CompletesQuorumRead(state_directory, deployment, leader->member, kFastResponseTimeout)) {
-    const auto duration = MeasureSyncDuration(state_directory, deployment, leader->member);
-    if (duration >= kFastResponseTimeout) {
-      leader->error = fmt::format("its disk takes {:.1f} s for a sync", duration.count());
-    }
-    return members;
-  }
-  // A follower is not at fault if the leader is slow too.
-  const auto fails_alone = [&](const EtcdMemberHealth& health) {
-    return !CompletesQuorumRead(state_directory, deployment, health.member) &&
-           CompletesQuorumRead(state_directory, deployment, leader->member, kFastResponseTimeout);
-  };
+  std::vector<std::future<void>> checks;
   for (EtcdMemberHealth& health : members) {
-    if (health.is_leader || !fails_alone(health)) continue;
-    if (fails_alone(health)) health.error = "it is stalled or cannot reach the leader";
+    if (!health.IsHealthy()) continue;
+    checks.push_back(std::async(std::launch::async, [&] {
+      BlockSigpipe();
+      if (health.is_leader)
+        health.error = DescribeSlowLeader(state_directory, deployment, health.member);
+      if (!health.IsHealthy() || CompletesQuorumWrite(state_directory, deployment, health.member))
+        return;
+      health.error = "it completes no write: it is stalled, or reaches no quorum whose disks work";
+      health.is_leader = false;  // With a hung disk, it does not learn of its successor.
+    }));
   }
+  for (std::future<void>& check : checks) check.get();
   return members;
 }
 

@@ -21,21 +21,20 @@ struct EtcdMemberHealth {
   [[nodiscard]] bool IsHealthy() const { return error.empty(); }
 };
 
-// A read that needs a quorum passes from the member to its leader and back, and waits until the
-// member has applied all committed entries. The process must ignore SIGPIPE.
-[[nodiscard]] bool CompletesQuorumRead(const StateDirectory& state_directory,
-                                       const Deployment& deployment, int member,
-                                       std::chrono::milliseconds timeout = kConnectionTimeout);
+// Returns whether the member belongs to this host's etcd, and applies a new entry that a quorum has
+// synced. It changes no key. The process must ignore SIGPIPE.
+[[nodiscard]] bool CompletesQuorumWrite(const StateDirectory& state_directory,
+                                        const Deployment& deployment, int member);
 
-// Asks `members` in parallel. One that is paused or unreachable takes about 1 s.
+// Asks `members` in parallel, for what needs neither a disk nor a quorum. One that is paused or
+// unreachable takes 2 to 4 s.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,
                                                            std::span<const int> members);
 // The same for all members.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
-// If all `members` are healthy, gives an error to a follower that does not apply the leader's
-// entries, as with a stalled disk, or to a leader with a slow disk. That takes about 2 s. Blocks
-// SIGPIPE in the calling thread.
+// Gives an error to each member that fails CompletesQuorumWrite, and to a leader with a slow disk.
+// That takes up to 6 s.
 [[nodiscard]] std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(
     const StateDirectory& state_directory, std::vector<EtcdMemberHealth> members);
 
@@ -45,8 +44,8 @@ std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                                           const std::vector<EtcdMemberHealth>& members,
                                           std::span<const int> stopping_members);
 
-// Throws IoError unless each healthy member outside `stopping_members` completes a linearizable
-// read through a leader among them. A member counts as healthy even if its disk is stalled. The
+// Throws IoError unless each healthy member outside `stopping_members` completes a
+// write through a leader among them. A member counts as healthy even if its disk is stalled. The
 // caller checks the number of healthy members, and transfers the leadership first.
 void RequireEtcdQuorumWithout(const StateDirectory& state_directory,
                               const std::vector<EtcdMemberHealth>& members,

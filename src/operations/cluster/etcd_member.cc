@@ -15,6 +15,7 @@
 #include "io/retry.h"
 #include "operations/cluster/etcd_pairing.h"
 #include "operations/cluster/etcd_program.h"
+#include "operations/cluster/etcd_recovery.h"
 #include "operations/cluster/etcd_start_checks.h"
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/identity_renewal.h"
@@ -485,15 +486,28 @@ bool IsMarkedAsRemoved(const StateDirectory& state_directory, int member) {
   return std::filesystem::exists(GetEtcdContentPath(state_directory, member) / kRemovedFileName);
 }
 
-void RequireUnremovedEtcdMember(const StateDirectory& state_directory, int member) {
-  if (!IsMarkedAsRemoved(state_directory, member)) {
-    if (!IsRemovedMember(state_directory, member)) return;
-    WritePrivateFile(GetEtcdContentPath(state_directory, member) / kRemovedFileName, "");
+bool DetectRemovedEtcdMember(const StateDirectory& state_directory, int member) {
+  if (IsMarkedAsRemoved(state_directory, member)) return true;
+  if (!IsRemovedMember(state_directory, member)) return false;
+  WritePrivateFile(GetEtcdContentPath(state_directory, member) / kRemovedFileName, "");
+  return true;
+}
+
+void RequireUnremovedEtcdMember(const StateDirectory& state_directory, int member,
+                                const std::filesystem::path& executable) {
+  if (!DetectRemovedEtcdMember(state_directory, member)) return;
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  std::string remedy = fmt::format("Delete {} and repeat `hulmesh up`, and the member rejoins",
+                                   GetEtcdDataPath(state_directory, member).native());
+  try {
+    ImportOutcomesOfOldMember(state_directory, member, executable);
+  } catch (const Error& error) {
+    remedy = error.what();
   }
-  throw Error(fmt::format(
-      "etcd member {} cannot run: etcd has removed it, as `hulmesh recover` on another host does. "
-      "Delete {} and repeat `hulmesh up`, and the member rejoins",
-      member, GetEtcdDataPath(state_directory, member).native()));
+  throw Error(
+      fmt::format("etcd member {} cannot run: etcd has removed it, as `hulmesh recover` on another "
+                  "host does. {}",
+                  member, remedy));
 }
 
 bool IsEtcdMemberSupervised(const StateDirectory& state_directory, int member) {

@@ -26,10 +26,13 @@ void AllowClusterCreation(const StateDirectory& state_directory, const Deploymen
 // Deletes the data of a member that is not running.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
 
-// Throws Error, with the remedy, if a quorum lacks the id of the member's data. That data then
-// never runs again, since two removed members would be a quorum of their own.
-void RequireUnremovedEtcdMember(const StateDirectory& state_directory, int member);
-// Returns whether that function has thrown for the member's current data.
+// Returns whether a quorum lacks the id of the member's data. That data then never runs again,
+// since two removed members would be a quorum of their own.
+bool DetectRemovedEtcdMember(const StateDirectory& state_directory, int member);
+// In that case, calls ImportOutcomesOfOldMember, and throws Error with the remedy.
+void RequireUnremovedEtcdMember(const StateDirectory& state_directory, int member,
+                                const std::filesystem::path& executable = "/proc/self/exe");
+// Returns whether the member's current data has been found to be removed.
 [[nodiscard]] bool IsMarkedAsRemoved(const StateDirectory& state_directory, int member);
 
 // Returns whether the member's latest process was started by a service manager, and not by `up`.

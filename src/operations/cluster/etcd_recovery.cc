@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "control/commit/history_reader.h"
 #include "control/commit/log_recovery.h"
+#include "control/commit/outcome_import.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "operations/cluster/cluster_processes.h"
@@ -17,6 +18,7 @@
 #include "operations/cluster/state_changes.h"
 #include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/deployment_records.h"
+#include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/settings_record.h"
 #include "runtime/cluster_log.h"
@@ -26,13 +28,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Marks old data whose outcomes the cluster's etcd has.
+constexpr const char* kImportedFileName = "is_imported";
+constexpr Duration kImportRequestTimeout = std::chrono::seconds(15);
+
 // It is on the file system of the member's data, which may have its own disk.
 fs::path GetScratchPath(const StateDirectory& state_directory, int member) {
   return GetEtcdDataPath(state_directory, member) / "recovery";
 }
 
 int FindSurvivor(const StateDirectory& state_directory, const Deployment& deployment) {
-  const std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
+  std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
+  if (members.empty()) {
+    // A member votes on its old host until its successor has joined.
+    for (int member = 0; member < kEtcdMemberCount; ++member) {
+      if (HasEtcdData(state_directory, member)) members.push_back(member);
+    }
+  }
   Require<Error>(!members.empty(),
                  "no etcd member of this host has data; run this on the host whose member has");
   Require<Error>(members.size() == 1,
@@ -47,8 +59,12 @@ int FindSurvivor(const StateDirectory& state_directory, const Deployment& deploy
   }
   Require<Error>(!FindProcess(state_directory.GetEtcdPidPath(survivor)),
                  "etcd member {} runs; stop this host with `hulmesh down` first", survivor);
+  std::vector<TcpAddress> peers;
+  for (int member = 0; member < kEtcdMemberCount; ++member)
+    peers.push_back(deployment.GetEtcdPeerAddress(member));
+  const std::vector<TcpAddress> open_peers = ListOpenPorts(peers, kAbsenceTimeout);
   for (int member = 0; member < kEtcdMemberCount; ++member) {
-    Require<Error>(!IsAnyPortOpen(std::array{deployment.GetEtcdPeerAddress(member)}),
+    Require<Error>(std::ranges::count(open_peers, peers[member]) == 0,
                    "etcd member {} runs on host {}; if it has its data, `hulmesh up` here restores "
                    "the quorum and loses nothing",
                    member, deployment.GetHostName(deployment.etcd_host_indexes[member]));
@@ -79,10 +95,43 @@ void CopyDurably(const fs::path& source, const fs::path& destination) {
   SyncDirectory(destination);
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd) {
+// Runs a copy of the stopped member's data alone, calls `action` with a client of it, and ends it.
+// The copy stays in the returned directory. That has no credentials, so the client can reach only
+// the isolated member, and no node can.
+StateDirectory RunIsolatedCopy(const StateDirectory& state_directory, int member,
+                               const fs::path& executable, const fs::path& pid_path,
+                               Duration timeout,
+                               const std::function<void(BlockingEtcdClient&)>& action) {
+  StateDirectory scratch(GetScratchPath(state_directory, member));
+  fs::remove_all(scratch.GetRoot());
+  RequireSpaceForCopy(GetEtcdContentPath(state_directory, member));
+  CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
+  CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
+  fs::remove(GetEtcdContentPath(scratch, member) / kImportedFileName);
+  SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
+                              "--member", std::to_string(member), std::string(kIsolatedEtcdFlag)},
+                .log_path = GetEtcdLogPath(state_directory, member),
+                .pid_path = pid_path});
+  spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
+  Deployment deployment = LoadDeployment(state_directory);
+  deployment.etcd_host_indexes.at(member) = deployment.local_host_index;  // It may have moved.
+  try {
+    BlockingEtcdClient etcd(deployment, scratch, timeout);
+    action(etcd);
+  } catch (const Error& error) {
+    KillProcesses(std::array{pid_path});
+    throw Error(
+        fmt::format("{}; see {}", error.what(), GetEtcdLogPath(state_directory, member).native()));
+  }
+  KillProcesses(std::array{pid_path});
+  return scratch;
+}
+
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member) {
   const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
-  const LogRecovery recovery = PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
-                                               ReadWallClock() / std::chrono::milliseconds(1));
+  const LogRecovery recovery =
+      PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
+                      ReadWallClock() / std::chrono::milliseconds(1), member);
   for (const EtcdRequest& request : recovery.requests) etcd.RunRequest(request);
   etcd.RunRequest(
       {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}}});
@@ -117,44 +166,67 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
 
 EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::path& executable) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
-  const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
+  const StateLock lock(state_directory.GetRoot());
   const Deployment deployment = LoadDeployment(state_directory);
   RequireUnreplacedHost(deployment);
   const int member = FindSurvivor(state_directory, deployment);
 
-  // No node may see the member alone before its log has skipped the lost numbers. The scratch
-  // directory has no credentials, so the client can reach only the isolated member.
-  const StateDirectory scratch(GetScratchPath(state_directory, member));
-  fs::remove_all(scratch.GetRoot());
+  // No node may see the member alone before its log has skipped the lost numbers.
   ReleaseStartReserve(state_directory);
-  RequireSpaceForCopy(GetEtcdContentPath(state_directory, member));
-  CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
-  CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
-  const std::array pid_paths{state_directory.GetEtcdPidPath(member)};
-  SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
-                              "--member", std::to_string(member), std::string(kIsolatedEtcdFlag)},
-                .log_path = GetEtcdLogPath(state_directory, member),
-                .pid_path = pid_paths[0]});
-  spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
   EtcdRecoveryResult result;
-  try {
-    BlockingEtcdClient etcd(deployment, scratch, kEtcdStartTimeout);
-    result = RewriteLog(config, etcd);
-    WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
-  } catch (const Error& error) {
-    KillProcesses(pid_paths);
-    throw Error(
-        fmt::format("{}; see {}", error.what(), GetEtcdLogPath(state_directory, member).native()));
-  }
-  KillProcesses(pid_paths);
+  const StateDirectory scratch = RunIsolatedCopy(
+      state_directory, member, executable, state_directory.GetEtcdPidPath(member),
+      kEtcdStartTimeout, [&](BlockingEtcdClient& etcd) {
+        result = RewriteLog(config, etcd, member);
+        DeleteCorruptEntries(StateDirectory(GetScratchPath(state_directory, member)), member);
+        WriteUntilSnapshot(
+            GetEtcdDataPath(StateDirectory(GetScratchPath(state_directory, member)), member), etcd);
+      });
   result.member = member;
   ExchangeDirectories(GetEtcdContentPath(state_directory, member),
                       GetEtcdContentPath(scratch, member));
   fs::remove_all(scratch.GetRoot());
+  UpdateDeployment(state_directory, [&](Deployment& latest) { ReclaimEtcdMember(member, latest); });
   AppendToClusterLog(state_directory,
                      fmt::format("recovered etcd from member {}, which had {} steps", member,
                                  result.known_step_count));
   return result;
+}
+
+void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member,
+                               const fs::path& executable) {
+  const fs::path marker_path = GetEtcdContentPath(state_directory, member) / kImportedFileName;
+  if (!HasEtcdData(state_directory, member) || fs::exists(marker_path)) return;
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  try {
+    BlockingEtcdClient etcd(LoadDeployment(state_directory), state_directory,
+                            kImportRequestTimeout);
+    const HistoryReader current(config, {},
+                                std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
+    if (current.GetReplica().GetRegistry().results.skipped_steps.IsEmpty()) return;
+    std::uint64_t imported_count = 0;
+    // The caller may itself be the process of the member's pid file.
+    const fs::path pid_path =
+        StateDirectory(GetScratchPath(state_directory, member)).GetEtcdPidPath(member);
+    const StateDirectory scratch = RunIsolatedCopy(
+        state_directory, member, executable, pid_path, 2 * kImportRequestTimeout,
+        [&](BlockingEtcdClient& old_etcd) {
+          const HistoryReader old(config, {},
+                                  std::bind_front(&BlockingEtcdClient::RunRequest, &old_etcd));
+          imported_count = ImportSkippedOutcomes({}, old, current);
+        });
+    fs::remove_all(scratch.GetRoot());
+    WritePrivateFile(marker_path, "");
+    AppendToClusterLog(state_directory,
+                       fmt::format("copied {} outcomes from the old data of etcd member {}",
+                                   imported_count, member));
+  } catch (const Error& error) {
+    throw Error(
+        fmt::format("{} may have outcomes that `hulmesh recover` has missed. Unless it is corrupt, "
+                    "keep it, and "
+                    "repeat this command while etcd has a quorum; the copy has failed: {}",
+                    GetEtcdDataPath(state_directory, member).native(), error.what()));
+  }
 }
 
 }  // namespace hulmesh

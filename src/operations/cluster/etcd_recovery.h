@@ -20,4 +20,10 @@ struct EtcdRecoveryResult {
 EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory,
                                const std::filesystem::path& executable = "/proc/self/exe");
 
+// Precedes each deletion of the data of a stopped member that etcd has removed, and each advice to
+// delete it. Two old members may have decided steps that a recovery lacks; this copies their
+// outcomes to the cluster's etcd. Throws Error if that fails. The process must ignore SIGPIPE.
+void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member,
+                               const std::filesystem::path& executable = "/proc/self/exe");
+
 }  // namespace hulmesh

@@ -1,12 +1,15 @@
 #include "operations/cluster/etcd_start_checks.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/backoff.h"
+#include "io/retry.h"
 #include "operations/etcd/etcd_connection.h"
 #include "operations/etcd/etcd_integrity.h"
+#include "operations/etcd/etcd_membership.h"
 
 namespace hulmesh {
 namespace {
@@ -23,13 +26,13 @@ void ClearSpaceAlarms(const StateDirectory& state_directory, int member) {
   }
 }
 
-void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_directory,
-               int member) {
+void RunChecksUntilVerdict(const std::stop_token& stop_token, const StateDirectory& state_directory,
+                           int member) {
   for (Duration interval = ComputeBackoff({}); !stop_token.stop_requested();) {
     std::this_thread::sleep_for(interval);
     try {
       ClearSpaceAlarms(state_directory, member);
-      return CompareEtcdHashes(state_directory, member);
+      return VerifyEtcdDatabase(state_directory, member);
     } catch (const CorruptData& error) {
       spdlog::warn("{}", error.what());
       // The attempt has computed hashes, which delays the members' writes.
@@ -37,6 +40,24 @@ void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_di
     } catch (const std::exception&) {
       interval = ComputeBackoff(interval);  // `status` reports absent members.
     }
+  }
+}
+
+// etcd renames a snapshot from the leader over its database. Returns 0 without one.
+ino_t ReadDatabaseInode(const StateDirectory& state_directory, int member) {
+  struct stat status {};
+  stat((GetEtcdContentPath(state_directory, member) / "snap/db").c_str(), &status);
+  return status.st_ino;
+}
+
+void RunChecks(const std::stop_token& stop_token, const StateDirectory& state_directory,
+               int member) {
+  while (!stop_token.stop_requested()) {
+    const ino_t inode = ReadDatabaseInode(state_directory, member);
+    RunChecksUntilVerdict(stop_token, state_directory, member);
+    RetryUntil(kNever, [&] {
+      return stop_token.stop_requested() || ReadDatabaseInode(state_directory, member) != inode;
+    });
   }
 }
 

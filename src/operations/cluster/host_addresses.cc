@@ -8,8 +8,25 @@
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_membership.h"
 #include "operations/etcd/port_probe.h"
+#include "operations/etcd/predecessor_probe.h"
 
 namespace hulmesh {
+namespace {
+
+// Returns the open client ports of etcd on the hosts to which `deployment` assigns no member. A
+// host file says nothing about the members' moves.
+std::vector<TcpAddress> FindMovedMembers(const Deployment& deployment) {
+  std::vector<TcpAddress> addresses;
+  for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
+    const std::string& ip = deployment.host_ips[host];
+    if (ip.empty() || !deployment.GetEtcdMembers(host).empty()) continue;
+    for (int member = 0; member < kEtcdMemberCount; ++member)
+      addresses.push_back({ip, deployment.GetEtcdClientAddress(member).port});
+  }
+  return ListOpenPorts(addresses);
+}
+
+}  // namespace
 
 void ResolveHostAddresses(Deployment& deployment) {
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
@@ -19,8 +36,10 @@ void ResolveHostAddresses(Deployment& deployment) {
 }
 
 void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout) {
-  Require<Error>(RetryUntil(ReadClock() + timeout,
-                            [&] { return IsAnyPortOpen(ListEtcdAddresses(deployment)); }),
+  const auto has_open_port = [&] {
+    return IsAnyPortOpen(ListEtcdAddresses(deployment)) || !FindMovedMembers(deployment).empty();
+  };
+  Require<Error>(RetryUntil(ReadClock() + timeout, has_open_port),
                  "this state directory is new, and no etcd member of the host file answers. To "
                  "create a cluster, add --create on all hosts. To join an existing one, start "
                  "its other hosts first; if two members have lost their data, see "
@@ -29,17 +48,35 @@ void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout) {
 
 std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
                                                 const std::filesystem::path& credentials_directory,
-                                                Deployment& deployment) {
+                                                bool may_create_cluster, Deployment& deployment) {
   if (deployment.host_ips.size() == 1) return std::nullopt;
   deployment.has_unchecked_settings = !deployment.GetLocalMachines(config).empty();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  EtcdGateway gateway(ListEtcdAddresses(deployment), credentials_directory,
-                      EtcdConnection::kTransferTimeout);
-  try {
-    return CheckNewHost(config, gateway, deployment);
-  } catch (const IoError&) {
-    return std::nullopt;
-  }
+  const auto check_host = [&](std::vector<TcpAddress> addresses) -> std::optional<ClusterConfig> {
+    EtcdGateway gateway(std::move(addresses), credentials_directory,
+                        EtcdConnection::kTransferTimeout);
+    try {
+      return CheckNewHost(config, gateway, deployment);
+    } catch (const IoError&) {
+      return std::nullopt;
+    }
+  };
+  if (auto running_config = check_host(ListEtcdAddresses(deployment))) return running_config;
+  // A host without a member creates nothing, and a new cluster has many of them.
+  if (may_create_cluster && deployment.GetLocalEtcdMembers().empty()) return std::nullopt;
+  std::vector<TcpAddress> addresses = FindMovedMembers(deployment);
+  std::erase_if(addresses, [&](const TcpAddress& address) {
+    return IsUnrelatedEtcdPort(address, credentials_directory);
+  });
+  if (addresses.empty()) return std::nullopt;
+  if (auto running_config = check_host(addresses)) return running_config;
+  Require<Error>(
+      !may_create_cluster,
+      "an etcd member listens at {}, where the host file has none, so the cluster exists. "
+      "Start its other hosts, and repeat this command without --create; if two members "
+      "have lost their data, see `hulmesh recover`",
+      addresses.front().ToString());
+  return std::nullopt;
 }
 
 bool AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -51,6 +88,9 @@ bool AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& co
   for (const TcpAddress& address : other_etcd_addresses) {
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
+  // A recovery may have reverted a move that this host has seen.
+  if (ListLocalMembersWithData(state_directory, deployment) != deployment.GetLocalEtcdMembers())
+    std::ranges::copy(FindMovedMembers(deployment), std::back_inserter(addresses));
   EtcdGateway gateway(addresses, state_directory.GetCredentialsDirectory(), timeout);
   try {
     SynchronizeDeployment(state_directory, config, gateway, deployment);

@@ -15,10 +15,11 @@ void ResolveHostAddresses(Deployment& deployment);
 void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout);
 
 // For a new state directory: calls CheckNewHost, and returns its result, or std::nullopt if etcd
-// has no quorum, as while a cluster is being created.
+// has no quorum, as while a cluster is being created. With `may_create_cluster`, throws Error if a
+// member without a quorum runs on a host that the host file does not mark.
 [[nodiscard]] std::optional<ClusterConfig> FindRunningCluster(
     const ClusterConfig& config, const std::filesystem::path& credentials_directory,
-    Deployment& deployment);
+    bool may_create_cluster, Deployment& deployment);
 
 // Exchanges addresses and the hosts of members with etcd, if that answers within `timeout`;
 // otherwise the nodes do so later. It also tries `other_etcd_addresses`. Throws Error if a spare

@@ -130,10 +130,12 @@ std::vector<int> MeasureHostDistances(const ClusterConfig& config, std::size_t h
   return distances;
 }
 
-// One host comes from each third of the file, since neighbors in the file often share a rack, and
-// is as far as possible from those before it. On a torus they thus lie on a diagonal, in different
-// slabs.
-std::vector<int> SelectDistantHosts(const ClusterConfig& config, int line_count) {
+// Each host is in another rack than those before it, if there is one. It comes from its own third
+// of the file, since neighbors in the file often share an unnamed rack, and is as far as possible
+// from those before it. On a torus they thus lie on a diagonal, in different slabs.
+std::vector<int> SelectDistantHosts(const ClusterConfig& config,
+                                    const std::vector<HostEntry>& entries) {
+  const auto line_count = static_cast<int>(entries.size());
   std::vector<int> candidates(line_count);
   std::iota(candidates.begin(), candidates.end(), 0);
   for (const MachineId machine : config.deferred_machines.ToVector())
@@ -144,13 +146,16 @@ std::vector<int> SelectDistantHosts(const ClusterConfig& config, int line_count)
   const int member_count = std::min(host_count, kEtcdMemberCount);
   for (int member = 1; member < member_count; ++member) {
     const std::vector<int> distances = MeasureHostDistances(config, line_count, hosts.back());
-    for (int host = 0; host < host_count; ++host)
-      proximities[host] += 1.0 / (1 + distances[candidates[host]]);
-    const auto get_position = [&](int third) {
-      return proximities.begin() + (third * host_count + member_count - 1) / member_count;
-    };
-    hosts.push_back(candidates[std::min_element(get_position(member), get_position(member + 1)) -
-                               proximities.begin()]);
+    std::vector<std::tuple<bool, bool, bool, double>> costs;
+    for (int index = 0; index < host_count; ++index) {
+      const int candidate = candidates[index];
+      proximities[index] += 1.0 / (1 + distances[candidate]);
+      const bool shares_rack = std::ranges::any_of(
+          hosts, [&](int host) { return entries[host].rack == entries[candidate].rack; });
+      costs.emplace_back(std::ranges::count(hosts, candidate) > 0, shares_rack,
+                         index * member_count / host_count != member, proximities[index]);
+    }
+    hosts.push_back(candidates[std::ranges::min_element(costs) - costs.begin()]);
   }
   return hosts;
 }
@@ -286,7 +291,7 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, const ClusterConf
             "host '{}' is marked with `etcd`, and so needs an address", hosts[index].name);
     if (hosts[index].runs_etcd) etcd_hosts.push_back(index);
   }
-  if (etcd_hosts.empty()) etcd_hosts = SelectDistantHosts(config, static_cast<int>(hosts.size()));
+  if (etcd_hosts.empty()) etcd_hosts = SelectDistantHosts(config, hosts);
   Deployment deployment{.host_ips = std::vector<std::string>(hosts.size()),
                         .local_host_index = static_cast<int>(local_host - hosts.begin()),
                         .base_port = base_port};

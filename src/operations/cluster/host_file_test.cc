@@ -72,6 +72,21 @@ TEST(HostFileTest, EtcdMembersShareNoSlabOfTheTorus) {
   }
 }
 
+TEST(HostFileTest, EtcdMembersAreInDistinctRacks) {
+  for (const std::string racks : {"1233", "1123", "111123", "121213", "3321"}) {
+    std::vector<HostEntry> hosts = MakeHosts(static_cast<int>(racks.size()));
+    for (std::size_t host = 0; host < racks.size(); ++host)
+      hosts[host].rack = racks.substr(host, 1);
+    ClusterConfig config{.topology = MakeTorus({static_cast<int>(racks.size()), 1, 1})};
+    config.host_indexes = AssignMachines(hosts, config.topology);
+    std::set<char> member_racks;
+    for (const int host :
+         MakeDeployment(hosts, config, hosts[0].name, kDefaultBasePort).etcd_host_indexes)
+      member_racks.insert(racks[host]);
+    EXPECT_THAT(member_racks, testing::SizeIs(3)) << "racks=" << racks;
+  }
+}
+
 TEST(HostFileTest, AnyHostCountGetsBalancedShares) {
   for (int host_count = 1; host_count <= 30; ++host_count) {
     const auto host_indexes = AssignMachines(MakeHosts(host_count), MakeTorus({5, 3, 2}));

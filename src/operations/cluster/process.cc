@@ -141,6 +141,7 @@ void WaitForProcess(const std::filesystem::path& pid_path, Predicate is_done) {
 struct ChildContext {
   char** arguments = nullptr;
   int input_descriptor = -1;
+  int inherited_descriptor = -1;
   int log_descriptor = -1;
   int pid_descriptor = -1;
   PidFileTemplate* pid_template = nullptr;
@@ -161,7 +162,11 @@ struct ChildContext {
   if (is_ready && dup2(context.input_descriptor, STDIN_FILENO) >= 0 &&
       dup2(context.log_descriptor, STDOUT_FILENO) >= 0 &&
       dup2(context.log_descriptor, STDERR_FILENO) >= 0) {
-    closefrom(STDERR_FILENO + 1);
+    if (context.inherited_descriptor >= 0) {
+      dup2(context.inherited_descriptor, kInheritedDescriptor);
+      fcntl(kInheritedDescriptor, F_SETFD, 0);  // dup2 keeps FD_CLOEXEC if the two are equal.
+    }
+    closefrom(context.inherited_descriptor >= 0 ? kInheritedDescriptor + 1 : STDERR_FILENO + 1);
     sigset_t no_signals;
     sigemptyset(&no_signals);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
@@ -192,18 +197,32 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
       CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC, 0600), "open {}", path.native()));
 }
 
-FileDescriptor CreatePidFile(const std::filesystem::path& path) {
+FileDescriptor CreatePrivateFile(const std::filesystem::path& path) {
   std::filesystem::remove(path);  // ext4 flushes a file that is truncated or replaces another.
-  FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
-  CheckSystemCall(fchmod(file.Get(), kPidFileMode), "set the mode of {}", path.native());
+  return OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
+void MakeReadableByAll(int descriptor, const std::filesystem::path& path) {
+  CheckSystemCall(fchmod(descriptor, kPidFileMode), "set the mode of {}", path.native());
+}
+
+FileDescriptor CreatePidFile(const std::filesystem::path& path) {
+  FileDescriptor file = CreatePrivateFile(path);
+  MakeReadableByAll(file.Get(), path);
   return file;
 }
 
-// While the result is open, no other process checks and replaces a pid file of that directory.
-FileDescriptor LockPidDirectory(const std::filesystem::path& pid_path) {
-  FileDescriptor directory = OpenFile(pid_path.parent_path(), O_RDONLY | O_DIRECTORY);
-  CheckSystemCall(flock(directory.Get(), LOCK_EX), "lock the directory of {}", pid_path.native());
-  return directory;
+std::filesystem::path GetClaimPath(const std::filesystem::path& pid_path) {
+  return pid_path.string() + ".claim";
+}
+
+// While the result is open, no other process checks and replaces the pid file. Only the owner can
+// open the locked file.
+FileDescriptor LockPidFile(const std::filesystem::path& pid_path) {
+  const std::filesystem::path path = GetClaimPath(pid_path);
+  FileDescriptor file = OpenFile(path, O_RDONLY | O_CREAT);
+  CheckSystemCall(flock(file.Get(), LOCK_EX), "lock {}", path.native());
+  return file;
 }
 
 std::filesystem::path GetLockPath(const std::filesystem::path& pid_path) {
@@ -216,13 +235,14 @@ void AcquireProcessLock(const std::filesystem::path& pid_path) {
   static std::pair<pid_t, std::filesystem::path> claim;  // A fork does not inherit the lock.
   if (const std::pair next{getpid(), pid_path}; std::exchange(claim, next) == next) return;
   const std::filesystem::path path = GetLockPath(pid_path);
-  FileDescriptor file = CreatePidFile(path);
+  FileDescriptor file = CreatePrivateFile(path);
   const int descriptor = CheckSystemCall(dup(file.Get()), "keep {} open", path.native());
   file.Close();
   struct flock lock {
     .l_type = F_WRLCK, .l_whence = SEEK_SET
   };
   CheckSystemCall(fcntl(descriptor, F_SETLK, &lock), "lock {}", path.native());
+  MakeReadableByAll(descriptor, path);  // Earlier, another user could take a read lock first.
 }
 
 // Returns the pid, in the caller's PID namespace, of the process that holds the lock. It is 0 if
@@ -232,8 +252,9 @@ std::optional<pid_t> FindLockHolder(const std::filesystem::path& pid_path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.IsOpen() && errno == ENOENT) return std::nullopt;
   CheckSystemCall(file.Get(), "open {}", path.native());
+  // This query ignores read locks, which any reader of the file can take.
   struct flock lock {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
+    .l_type = F_RDLCK, .l_whence = SEEK_SET
   };
   CheckSystemCall(fcntl(file.Get(), F_GETLK, &lock), "test the lock of {}", path.native());
   return lock.l_type == F_UNLCK ? std::nullopt : std::optional(std::max(lock.l_pid, 0));
@@ -280,7 +301,7 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
 }
 
 bool ClaimPidFile(const std::filesystem::path& pid_path) {
-  const FileDescriptor directory_lock = LockPidDirectory(pid_path);
+  const FileDescriptor claim_lock = LockPidFile(pid_path);
   const std::optional<ProcessInfo> process = FindProcess(pid_path);
   if (process) {
     Require<Error>(process->pid == getpid(), "{} is in use by {}", pid_path.parent_path().native(),
@@ -296,15 +317,20 @@ bool ClaimPidFile(const std::filesystem::path& pid_path) {
   return true;
 }
 
+void DeletePidFile(const std::filesystem::path& pid_path) {
+  std::filesystem::remove(pid_path);
+  std::filesystem::remove(GetClaimPath(pid_path));
+}
+
 pid_t SpawnProcess(const SpawnRequest& request) {
   std::vector<char*> arguments = MakeArgumentArray(request.arguments);
   const FileDescriptor null_device = OpenFile("/dev/null", O_RDONLY);
   const FileDescriptor log = OpenFile(request.log_path, O_WRONLY | O_APPEND | O_CREAT);
-  FileDescriptor directory_lock;
+  FileDescriptor claim_lock;
   FileDescriptor pid_file;
   std::optional<PidFileTemplate> pid_template;
   if (!request.pid_path.empty()) {
-    directory_lock = LockPidDirectory(request.pid_path);
+    claim_lock = LockPidFile(request.pid_path);
     if (const auto process = FindProcess(request.pid_path)) return process->pid;
     pid_file = CreatePidFile(request.pid_path);
     pid_template.emplace(request.pid_path);
@@ -312,6 +338,7 @@ pid_t SpawnProcess(const SpawnRequest& request) {
   ChildContext context{.arguments = arguments.data(),
                        .input_descriptor = request.input_descriptor >= 0 ? request.input_descriptor
                                                                          : null_device.Get(),
+                       .inherited_descriptor = request.inherited_descriptor,
                        .log_descriptor = log.Get(),
                        .pid_descriptor = pid_file.Get(),
                        .pid_template = pid_template ? &*pid_template : nullptr};

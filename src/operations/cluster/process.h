@@ -32,12 +32,17 @@ struct ProcessInfo {
 // Returns false if it already did, because SpawnProcess or ForkProcesses has started this process.
 bool ClaimPidFile(const std::filesystem::path& pid_path);
 
+// Deletes the pid file of a process that has ended, while no other process can claim that file.
+void DeletePidFile(const std::filesystem::path& pid_path);
+
 struct SpawnRequest {
   std::vector<std::string> arguments;  // The first is the path of the program.
   std::filesystem::path log_path;      // Receives stdout and stderr.
   std::filesystem::path pid_path;      // Optional. Written by the child before it runs the program.
   int input_descriptor = -1;           // Becomes stdin; /dev/null by default.
+  int inherited_descriptor = -1;       // Optional. Becomes kInheritedDescriptor.
 };
+inline constexpr int kInheritedDescriptor = 3;
 
 // Starts a process in its own process group, with SIGHUP ignored, so that it outlives the caller
 // and its terminal. Takes constant time in the caller's memory size. If `pid_path` names a live

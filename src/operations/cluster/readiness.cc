@@ -15,6 +15,7 @@
 #include "operations/cluster/node_probe.h"
 #include "operations/cluster/process.h"
 #include "operations/deployment/deployment.h"
+#include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_membership.h"
 #include "operations/etcd/port_probe.h"
 
@@ -79,8 +80,9 @@ bool IsListedOnOtherHost(const StateDirectory& state_directory, Deployment deplo
   return false;
 }
 
-std::string DescribeEtcdExit(const StateDirectory& state_directory, int member) {
-  RequireUnremovedEtcdMember(state_directory, member);
+std::string DescribeEtcdExit(const StateDirectory& state_directory, int member,
+                             const std::filesystem::path& executable) {
+  RequireUnremovedEtcdMember(state_directory, member, executable);
   const std::filesystem::path log_path = GetEtcdLogPath(state_directory, member);
   const std::string line = FindLastLine(log_path, " ", kEtcdStartPrefix);
   return line.empty() ? fmt::format("it wrote no cause to {}", log_path.native()) : line;
@@ -123,8 +125,12 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
         IsListedOnOtherHost(state_directory, deployment, member)) {
       continue;
     }
-    throw Error(fmt::format("etcd member {} exited: {}", member,
-                            DescribeEtcdExit(state_directory, member)));
+    std::string message = fmt::format("etcd member {} exited: {}", member,
+                                      DescribeEtcdExit(state_directory, member, executable));
+    if (HasEtcdData(state_directory, member))
+      message +=
+          fmt::format("; if its data is corrupt: {}", DescribeEtcdRepair(deployment, member));
+    throw Error(message);
   }
 }
 
@@ -223,6 +229,27 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
   };
   RetryUntil(ReadClock() + kRestartGracePeriod,
              [&] { return std::ranges::none_of(members, is_joining); });
+}
+
+bool WaitUntilAnyNodeServes(const StateDirectory& state_directory, Duration timeout) {
+  NodeProbe probe(state_directory);
+  const auto is_running = [](const std::filesystem::path& path) {
+    return FindProcess(path).has_value();
+  };
+  bool is_serving = false;
+  RetryUntil(ReadClock() + timeout, [&] {
+    is_serving = std::ranges::any_of(probe.ReadReports(1s), [](const auto& report) {
+      return report && report->status.is_serving;
+    });
+    const std::vector<MachineId> machines = ListLocalMachines(state_directory);
+    const auto node_count = std::ranges::count_if(machines, [&](MachineId machine) {
+      return is_running(state_directory.GetNodePidPath(machine));
+    });
+    const auto member_count =
+        std::ranges::count_if(ListPidPaths(state_directory), is_running) - node_count;
+    return is_serving || node_count == 0 || 2 * member_count < kEtcdMemberCount;
+  });
+  return is_serving;
 }
 
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,

@@ -30,4 +30,7 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
     const StateDirectory& state_directory, Duration timeout, Duration grace_period,
     const std::filesystem::path& executable = "/proc/self/exe");
 
+// For a cluster of one host. Returns false at once if no node or no quorum of etcd runs.
+[[nodiscard]] bool WaitUntilAnyNodeServes(const StateDirectory& state_directory, Duration timeout);
+
 }  // namespace hulmesh

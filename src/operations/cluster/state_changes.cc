@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "hulmesh/types.h"
 #include "io/files.h"
+#include "io/retry.h"
 
 namespace hulmesh {
 
@@ -23,23 +24,41 @@ void RequireOwner(const fs::path& root) {
           status.st_uid);
 }
 
-FileDescriptor LockStateDirectory(const fs::path& root) {
-  if (!fs::is_directory(root)) CreatePrivateDirectory(root);
-  RequireOwner(root);
-  if (fs::is_empty(root)) CreatePrivateDirectory(root);
-  FileDescriptor lock(CheckSystemCall(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
-                                      "open {}", root.native()));
-  const fs::perms permissions = fs::status(root).permissions();
+fs::path GetStateLockPath(const fs::path& root) { return root / "commands.lock"; }
+
+bool IsStateLockCurrent(const fs::path& root, int lock_descriptor) {
+  struct stat locked {};
+  struct stat current {};
+  return fstat(lock_descriptor, &locked) == 0 &&
+         stat(GetStateLockPath(root).c_str(), &current) == 0 && current.st_ino == locked.st_ino;
+}
+
+StateLock::StateLock(fs::path root, Duration timeout) : root_(std::move(root)) {
+  if (!fs::is_directory(root_)) CreatePrivateDirectory(root_);
+  RequireOwner(root_);
+  if (fs::is_empty(root_)) CreatePrivateDirectory(root_);
+  const fs::perms permissions = fs::status(root_).permissions();
   Require((permissions & fs::perms::others_write) == fs::perms::none,
-          "state directory {} is writable by all", root.native());
+          "state directory {} is writable by all", root_.native());
   if ((permissions & fs::perms::group_write) != fs::perms::none) {
-    fs::permissions(root, fs::perms::group_write, fs::perm_options::remove);
+    fs::permissions(root_, fs::perms::group_write, fs::perm_options::remove);
   }
-  Require<Unavailable>(flock(lock.Get(), LOCK_EX | LOCK_NB) == 0,
-                       "another `hulmesh up`, `rotate`, `move-etcd` or `recover` is using state "
-                       "directory {}",
-                       root.native());
-  return lock;
+  // A client group can open the directory itself, and could thus lock it.
+  const fs::path path = GetStateLockPath(root_);
+  const auto try_lock = [&] {
+    file_ = FileDescriptor(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600),
+                                           "open {}", path.native()));
+    // The previous holder may have deleted the file.
+    return flock(file_.Get(), LOCK_EX | LOCK_NB) == 0 && IsStateLockCurrent(root_, file_.Get());
+  };
+  Require<Unavailable>(RetryUntil(ReadClock() + timeout, try_lock),
+                       "another `hulmesh up`, `rotate`, `move-etcd` or `recover`, or the `hulmesh "
+                       "down --guard` of an interrupted `up`, is using state directory {}",
+                       root_.native());
+}
+
+StateLock::~StateLock() {
+  if (IsStateLockCurrent(root_, file_.Get())) unlink(GetStateLockPath(root_).c_str());
 }
 
 namespace {

@@ -39,7 +39,7 @@ class DeploymentRecords {
   // Throws InvalidArgument if `deployment` has had the records of another etcd cluster.
   DeploymentRecords(EtcdGateway& gateway, const Deployment& deployment)
       : gateway_(gateway),
-        entries_(gateway.ReadRecords(kDeploymentPrefix)),
+        entries_(gateway.ReadKeys(kDeploymentPrefix)),
         first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {
     Require(
         deployment.etcd_cluster_id.empty() || deployment.etcd_cluster_id == gateway.GetClusterId(),
@@ -56,11 +56,11 @@ class DeploymentRecords {
   [[nodiscard]] HostRecord GetHostRecord(int host) {
     return first_addresses_.ResolveRecord(host, Get<HostRecord>(MakeHostRecordKey(host)));
   }
-  // Returns false if the record has changed since the read.
-  bool Replace(const std::string& key, const json& record,
+  // Has no effect if the record has changed since the read.
+  void Replace(const std::string& key, const json& record,
                const std::vector<std::string>& deleted_keys = {}) {
-    return gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kDeploymentVersionKey, ""}},
-                              {{key, entries_[key].revision}}, deleted_keys);
+    gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kDeploymentVersionKey, ""}},
+                       {{key, entries_[key].stored_value}}, deleted_keys);
   }
   [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
     return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
@@ -217,7 +217,10 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
     if (generation == 0 && deployment.has_unpublished_address &&
         !gateway.ReadKeys(kRecoveredDeploymentKey).empty()) {
       record.generation = MakeNextGeneration(record.generation);
-      if (!records.Replace(MakeHostRecordKey(host), record)) return false;
+      records.Replace(MakeHostRecordKey(host), record);
+      if (DeploymentRecords(gateway, deployment).GetHostRecord(host).generation !=
+          record.generation)
+        return false;
     }
     generation = record.generation;
     deployment.has_unpublished_address = false;
@@ -233,7 +236,7 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
 }  // namespace
 
 std::string ReadDeploymentVersion(EtcdGateway& gateway) {
-  return gateway.ReadKeys(kDeploymentVersionKey)[kDeploymentVersionKey].revision;
+  return gateway.ReadRevision(kDeploymentVersionKey);
 }
 
 ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
@@ -275,6 +278,12 @@ void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterC
     }
     if (PublishAddress(config, gateway, records, has_member_data, deployment)) return;
   }
+}
+
+void ReclaimEtcdMember(int member, Deployment& deployment) {
+  if (deployment.IsLocalEtcdMember(member)) return;
+  deployment.etcd_host_indexes.at(member) = deployment.local_host_index;
+  deployment.etcd_generation = MakeNextGeneration(deployment.etcd_generation);
 }
 
 void ClaimEtcdMember(EtcdGateway& gateway, int member, std::uint64_t checked_generation,

@@ -32,6 +32,9 @@ inline constexpr const char* kRotationHostPrefix = "rotation/host/";
 void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterConfig& config,
                            EtcdGateway& gateway, Deployment& deployment);
 
+// Reverts an unfinished move of `member` away from this host. SynchronizeDeployment publishes that.
+void ReclaimEtcdMember(int member, Deployment& deployment);
+
 // Records that `member` runs on this host, unless a member has moved since `checked_generation` of
 // Deployment::etcd_generation. Applies the records to `deployment`, which thus has the result.
 void ClaimEtcdMember(EtcdGateway& gateway, int member, std::uint64_t checked_generation,

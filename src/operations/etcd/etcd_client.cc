@@ -302,14 +302,10 @@ void EtcdClient::HandleTransactionResult(int index, Transaction& transaction,
     read = &AddRead(std::move(transaction), status);
     read->writing_member = index;
   }
-  // Only the queries of a read ask for the marks.
-  std::vector<KeyValue>& values = result.response.values;
-  if (std::ranges::count(values, MakeCorruptMemberKey(std::to_string(result.member_id)),
-                         &KeyValue::key) > 0)
+  if (const auto evidence = TakeCorruptionEvidence(result)) {
+    if (!evidence->is_reported) QuarantineMember(index, evidence->reason);
     read->quorum.HandleCorruptionMark(index);
-  std::erase_if(values, [](const KeyValue& entry) {
-    return entry.key.starts_with(MakeCorruptMemberKey(""));
-  });
+  }
   read->connection_ids[index] = members_[index].connection_id;
   read->quorum.HandleValues(index, revision, FlattenResult(std::move(result)));
 }
@@ -332,8 +328,7 @@ void EtcdClient::HandleFailure(int index, const Transaction& transaction, std::s
 EtcdClient::Read& EtcdClient::AddRead(Transaction transaction, EtcdStatus status) {
   if (ReadsRecords(transaction.record_check, status))
     transaction.reads.push_back(MakeRecordRange());
-  transaction.reads.push_back(
-      {MakeCorruptMemberKey("0"), MakeCorruptMemberKey(":")});  // ':' follows '9'.
+  transaction.reads.push_back(MakeCorruptMemberRange());
   has_read_input_ = true;
   return reads_[next_id_++] = {transaction.request_id, std::move(transaction.reads),
                                transaction.record_check, status};

@@ -3,10 +3,12 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
 #include "control/commit/log_format.h"
+#include "control/commit/read_quorum.h"
 #include "operations/etcd/etcd_integrity.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/port_probe.h"
@@ -16,6 +18,9 @@ namespace hulmesh {
 namespace {
 
 using nlohmann::json;
+
+constexpr const char* kTransactionPath = "/v3/kv/txn";
+constexpr int kMaxRepetitionCount = 2;
 
 std::string EncodeBase64(const std::string& bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
@@ -40,7 +45,172 @@ std::string EncodeKey(const std::string& key) {
   return EncodeBase64(std::string(kEtcdKeyPrefix) + key);
 }
 
+json MakeEmptyDeletion() { return {{"request_delete_range", {{"key", EncodeKey(kAbsentKey)}}}}; }
+
+// As EncodeEtcdRead.
+json MakeReadRequest(const std::string& prefix, ReadQuorum::Revision revision) {
+  const auto make_range = [&](const std::string& begin, const std::string& end) {
+    return json{{"request_range",
+                 {{"key", begin}, {"range_end", end}, {"revision", std::to_string(revision)}}}};
+  };
+  std::string end = prefix;
+  ++end.back();
+  const KeyRange marks = MakeCorruptMemberRange();
+  json operations = json::array();
+  operations.push_back(MakeEmptyDeletion());
+  operations.push_back(make_range(EncodeKey(prefix), EncodeKey(end)));
+  operations.push_back(make_range(EncodeKey(marks.begin), EncodeKey(marks.end)));
+  for (const KeyRange& range : GetInspectedRanges())
+    operations.push_back(make_range(EncodeBase64(range.begin), EncodeBase64(range.end)));
+  return {{"success", operations}};
+}
+
+EtcdTransactionResult ParseReadResponse(const json& response) {
+  constexpr std::size_t kFirstInspectionIndex = 3;
+  const json& header = response.at("header");
+  EtcdTransactionResult result{.revision = std::stoull(header.at("revision").get<std::string>()),
+                               .member_id = std::stoull(header.at("member_id").get<std::string>())};
+  const json& operations = response.at("responses");
+  for (std::size_t index = 1; index < operations.size(); ++index) {
+    for (const json& entry : operations[index].at("response_range").value("kvs", json::array())) {
+      const std::string key = DecodeBase64(entry.at("key"));
+      const std::string value = DecodeBase64(entry.value("value", ""));
+      if (index >= kFirstInspectionIndex) {
+        result.inspected_entries.push_back({key, {value.begin(), value.end()}});
+      } else {
+        // A key that has changed on the disk of a running member need not have the prefix.
+        result.response.values.push_back({key.substr(std::min(key.size(), kEtcdKeyPrefix.size())),
+                                          {value.begin(), value.end()}});
+      }
+    }
+  }
+  return result;
+}
+
+bool IsRecordCorrupt(const KeyValue& entry) {
+  return IsEntryCorrupt(std::string(kEtcdKeyPrefix) + entry.key, entry.value);
+}
+
+// Parses a client URL, which is "https://" and the result of TcpAddress::ToString.
+TcpAddress ParseClientUrl(const std::string& url) {
+  const std::size_t begin = url.find("//") + 2;
+  const std::size_t colon = url.rfind(':');
+  std::string ip = url.substr(begin, colon - begin);
+  std::erase_if(ip, [](char letter) { return letter == '[' || letter == ']'; });
+  return {ip, static_cast<std::uint16_t>(std::stoi(url.substr(colon + 1)))};
+}
+
 }  // namespace
+
+// Runs the queries of a ReadQuorum one after another. The members get their indexes in the order of
+// their answers, since a host may not know which one has an address.
+class EtcdGateway::QuorumRead {
+ public:
+  QuorumRead(EtcdGateway& gateway, std::string prefix)
+      : gateway_(gateway), prefix_(std::move(prefix)), candidates_(gateway.addresses_) {}
+
+  // The first entry of the result has etcd's cluster id as its key.
+  std::vector<KeyValue> RunQueries() {
+    std::deque<ReadQuorum::Query> queries;
+    while (true) {
+      const std::vector<ReadQuorum::Query> new_queries = quorum_.TakeQueries();
+      if (const auto& result = quorum_.GetResult()) return *result;
+      queries.insert(queries.begin(), new_queries.begin(), new_queries.end());
+      Require<IoError>(!queries.empty(), "no two etcd members agree on the keys with prefix={}{}{}",
+                       prefix_, error_.empty() ? "" : "; ", error_);
+      const auto [member, revision] = queries.front();
+      queries.pop_front();
+      try {
+        if (revision) {
+          ReadValues(member, *revision);
+        } else {
+          quorum_.HandleMemberCount(member, CountMembers(member));
+        }
+      } catch (const IoError& error) {
+        if (members_.empty()) throw;
+        if (error_.empty()) error_ = error.what();
+        quorum_.HandleFailure(member);
+      }
+    }
+  }
+
+ private:
+  json PostToNewMember(int member, const json& request) {
+    while (true) {
+      json response;
+      try {
+        response = gateway_.PostToAny(candidates_, kTransactionPath, request);
+      } catch (const IoError&) {
+        // One answer proves that a second member works, so packets may have been lost.
+        if (members_.size() != 1 || ++repetition_count_ > kMaxRepetitionCount) throw;
+        candidates_ = gateway_.addresses_;
+        std::erase(candidates_, members_.begin()->second);
+        candidates_ = ListOpenPorts(candidates_);
+        if (candidates_.empty()) throw;
+        continue;
+      }
+      if (!member_ids_.insert(response.at("header").at("member_id")).second) continue;
+      members_[member] = gateway_.addresses_.front();
+      return response;
+    }
+  }
+
+  void ReadValues(int member, ReadQuorum::Revision revision) {
+    const json request = MakeReadRequest(prefix_, revision);
+    const json response = members_.contains(member)
+                              ? gateway_.PostToAddress(members_[member], kTransactionPath, request)
+                              : PostToNewMember(member, request);
+    EtcdTransactionResult result = ParseReadResponse(response);
+    std::optional<CorruptionEvidence> evidence = TakeCorruptionEvidence(result);
+    std::vector<KeyValue>& values = result.response.values;
+    if (const auto entry = std::ranges::find_if(values, IsRecordCorrupt); entry != values.end())
+      evidence = {fmt::format("its value of key={} is corrupt", entry->key)};
+    if (evidence) {
+      gateway_.corruption_warning_ =
+          fmt::format("etcd at {}: {}; stop the member and delete its etcd/N/data",
+                      members_[member].ToString(), evidence->reason);
+      quorum_.HandleCorruptionMark(member);
+    }
+    values.insert(values.begin(), {response.at("header").at("cluster_id")});
+    quorum_.HandleValues(member,
+                         revision == ReadQuorum::kLatestRevision ? result.revision : revision,
+                         std::move(values));
+  }
+
+  int CountMembers(int member) {
+    if (gateway_.has_listed_all_members_) return kEtcdMemberCount;
+    const json entries =
+        gateway_.PostToAddress(members_[member], "/v3/cluster/member/list", json::object())
+            .at("members");
+    std::vector<TcpAddress> listed_addresses;
+    for (const json& entry : entries) {
+      for (const json& url : entry.value("clientURLs", json::array())) {
+        // A recovered member may still list the Unix socket of its isolated run.
+        if (url.get<std::string>().starts_with("https://"))
+          listed_addresses.push_back(ParseClientUrl(url));
+      }
+    }
+    for (const TcpAddress& address : listed_addresses) {
+      if (std::ranges::count(gateway_.addresses_, address) > 0) continue;
+      gateway_.addresses_.push_back(address);
+      candidates_.push_back(address);
+    }
+    std::ranges::stable_partition(candidates_, [&](const TcpAddress& address) {
+      return std::ranges::count(listed_addresses, address) > 0;
+    });
+    gateway_.has_listed_all_members_ = listed_addresses.size() == kEtcdMemberCount;
+    return static_cast<int>(entries.size());
+  }
+
+  EtcdGateway& gateway_;
+  const std::string prefix_;
+  ReadQuorum quorum_{kEtcdMemberCount};
+  std::vector<TcpAddress> candidates_;  // Not asked yet.
+  std::map<int, TcpAddress> members_;   // By their indexes in `quorum_`.
+  std::set<std::string> member_ids_;
+  int repetition_count_ = 0;
+  std::string error_;  // The first.
+};
 
 EtcdGateway::EtcdGateway(std::vector<TcpAddress> addresses,
                          std::filesystem::path credentials_directory,
@@ -49,94 +219,70 @@ EtcdGateway::EtcdGateway(std::vector<TcpAddress> addresses,
       credentials_directory_(std::move(credentials_directory)),
       timeout_(timeout) {}
 
-void EtcdGateway::SelectNextAddress() {
-  std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end());
+json EtcdGateway::PostToAddress(const TcpAddress& address, const std::string& path,
+                                const json& body) {
+  try {
+    return connections_.try_emplace(address.ToString(), address, credentials_directory_, timeout_)
+        .first->second.Post(path, body.dump());
+  } catch (const IoError&) {
+    connections_.clear();  // The credentials may have changed.
+    has_listed_all_members_ = false;
+    throw;
+  }
 }
 
-json EtcdGateway::Post(const std::string& path, const json& body) {
-  std::string first_error;
-  std::vector<TcpAddress> open_addresses = addresses_;
-  for (std::size_t count = 0; count < addresses_.size(); ++count, SelectNextAddress()) {
+json EtcdGateway::PostToAny(std::vector<TcpAddress>& candidates, const std::string& path,
+                            const json& body) {
+  std::string first_error = "no further one is known";
+  for (int count = 0; !candidates.empty(); ++count) {
     // Most of the further addresses have no member, and each attempt takes a round trip.
-    if (count == kEtcdMemberCount - 1 && addresses_.size() > kEtcdMemberCount)
-      open_addresses = ListOpenPorts(addresses_);
-    const TcpAddress& address = addresses_.front();
-    if (std::ranges::count(open_addresses, address) == 0) continue;
+    if (count == kEtcdMemberCount - 1 && candidates.size() > 1) {
+      candidates = ListOpenPorts(candidates);
+      if (candidates.empty()) break;
+    }
+    const TcpAddress address = candidates.front();
+    candidates.erase(candidates.begin());
+    std::erase(addresses_, address);
+    addresses_.push_back(address);
     try {
-      return connections_.try_emplace(address.ToString(), address, credentials_directory_, timeout_)
-          .first->second.Post(path, body.dump());
+      json response = PostToAddress(address, path, body);
+      std::rotate(addresses_.begin(), addresses_.end() - 1, addresses_.end());
+      return response;
     } catch (const IoError& error) {
       if (count == 0) first_error = error.what();
-      connections_.clear();  // The credentials may have changed.
     }
   }
   throw IoError(fmt::format("no etcd member has completed the request; {}", first_error));
 }
 
+json EtcdGateway::Post(const std::string& path, const json& body) {
+  std::vector<TcpAddress> candidates = addresses_;
+  return PostToAny(candidates, path, body);
+}
+
 std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::string& prefix) {
-  std::string end = prefix;
-  ++end.back();
-  const json response =
-      Post("/v3/kv/range", {{"key", EncodeKey(prefix)}, {"range_end", EncodeKey(end)}});
-  cluster_id_ = response.at("header").at("cluster_id");
-  member_id_ = response.at("header").value("member_id", "");
+  std::vector<KeyValue> values = QuorumRead(*this, prefix).RunQueries();
+  cluster_id_ = values.front().key;
   std::map<std::string, Entry> entries;
-  for (const json& entry : response.value("kvs", json::array())) {
-    entries[DecodeBase64(entry.at("key")).substr(kEtcdKeyPrefix.size())] = {
-        DecodeBase64(entry.value("value", "")), entry.at("mod_revision")};
+  for (KeyValue& stored : std::span(values).subspan(1)) {
+    Entry& entry = entries[stored.key];
+    entry.stored_value.assign(stored.value.begin(), stored.value.end());
+    entry.is_corrupt = IsRecordCorrupt(stored);
+    if (entry.is_corrupt) continue;
+    RemoveChecksum(stored.key, stored.value);
+    entry.value.assign(stored.value.begin(), stored.value.end());
   }
   return entries;
 }
 
-bool EtcdGateway::MarkCorruptRecords(std::map<std::string, Entry>& entries) {
-  bool is_intact = true;
-  for (auto& [key, entry] : entries) {
-    if (VerifyJsonRecord(key, entry.value) != RecordIntegrity::kCorrupt) continue;
-    entry.value.clear();
-    entry.is_corrupt = true;
-    is_intact = false;
-    corruption_warning_ = fmt::format(
-        "etcd at {}: its value of key={} is corrupt; stop the member and delete its etcd/N/data",
-        addresses_[0].ToString(), key);
-  }
-  return is_intact;
+std::string EtcdGateway::ReadRevision(const std::string& key) {
+  const json response = Post("/v3/kv/range", {{"key", EncodeKey(key)}});
+  cluster_id_ = response.at("header").at("cluster_id");
+  return response.contains("kvs") ? response["kvs"].at(0).at("mod_revision").get<std::string>()
+                                  : "0";
 }
 
-std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadRecords(const std::string& prefix) {
-  struct Answer {
-    TcpAddress address;
-    std::map<std::string, Entry> entries;
-  };
-  std::map<std::string, Answer> intact_answers;  // By member id.
-  std::set<std::string> member_ids;
-  std::map<std::string, Entry> entries;
-  while (true) {
-    entries = ReadKeys(prefix);
-    if (MarkCorruptRecords(entries)) {
-      for (const auto& [member_id, answer] : intact_answers) {
-        if (member_id == member_id_ || answer.entries != entries) continue;
-        // The next read asks these two first, and so waits for no absent member.
-        const auto other = std::ranges::find(addresses_, answer.address);
-        if (other != addresses_.begin()) std::iter_swap(addresses_.begin() + 1, other);
-        return entries;
-      }
-      intact_answers[member_id_] = {addresses_[0], entries};
-    }
-    // A member that answers again is the only one left.
-    if (!member_ids.insert(member_id_).second || member_ids.size() == kEtcdMemberCount) break;
-    // After `hulmesh recover`, the hosts of the others may be down.
-    if (member_ids.size() == 1 && connections_.size() == 1 &&
-        Post("/v3/cluster/member/list", json::object()).at("members").size() == 1) {
-      break;
-    }
-    SelectNextAddress();
-  }
-  Require<IoError>(intact_answers.size() <= 1,
-                   "no two etcd members have the same records under prefix={}", prefix);
-  return intact_answers.empty() ? entries : intact_answers.begin()->second.entries;
-}
-
-bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
+void EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
                             const std::optional<Condition>& condition,
                             const std::vector<std::string>& deleted_keys) {
   json request;
@@ -147,12 +293,21 @@ bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
   for (const std::string& key : deleted_keys) {
     request["success"].push_back({{"request_delete_range", {{"key", EncodeKey(key)}}}});
   }
-  if (condition) {
+  // The revisions of a corrupt member differ from those of the others.
+  if (condition && condition->stored_value.empty()) {
+    request["compare"].push_back(
+        {{"key", EncodeKey(condition->key)}, {"target", "CREATE"}, {"create_revision", "0"}});
+  } else if (condition) {
     request["compare"].push_back({{"key", EncodeKey(condition->key)},
-                                  {"target", "MOD"},
-                                  {"mod_revision", condition->revision}});
+                                  {"target", "VALUE"},
+                                  {"value", EncodeBase64(condition->stored_value)}});
   }
-  return Post("/v3/kv/txn", request).value("succeeded", false);
+  Post(kTransactionPath, request);
+}
+
+json PostEmptyWrite(EtcdConnection& connection) {
+  return connection.Post(kTransactionPath,
+                         json{{"success", json::array({MakeEmptyDeletion()})}}.dump());
 }
 
 void VerifyMemberData(EtcdConnection& connection, const std::string& member_id) {

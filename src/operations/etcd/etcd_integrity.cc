@@ -8,15 +8,33 @@
 #include "base/check.h"
 #include "io/clock.h"
 #include "io/poll_set.h"
+#include "io/unix_socket.h"
 #include "operations/etcd/etcd_connection.h"
 #include "operations/etcd/etcd_protobuf.h"
 #include "operations/etcd/grpc_connection.h"
 #include "operations/etcd/tls_stream.h"
+#include "operations/etcd/value_checksum.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr Duration kHashTimeout = std::chrono::minutes(10);  // etcd reads its whole database.
+constexpr std::uint32_t kPageEntryCount = 128;
+
+// Hosts repair the values of these records, and a reader verifies all of their kind.
+bool IsRecordKey(const std::string& full_key) {
+  return std::ranges::any_of(std::array{kDeploymentPrefix, "rotation/", "settings"},
+                             [&](const char* prefix) {
+                               return full_key.starts_with(std::string(kEtcdKeyPrefix) + prefix);
+                             });
+}
+
+std::string DescribeCorruptEntry(std::string full_key) {
+  std::ranges::replace_if(
+      full_key, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  if (full_key.starts_with(kEtcdKeyPrefix)) full_key.erase(0, kEtcdKeyPrefix.size());
+  return fmt::format("its value of key={} is corrupt", full_key);
+}
 
 // Blocking gRPC calls. The JSON gateway of etcd 3.4 has one path for both Hash and HashKV.
 class MemberConnection {
@@ -24,6 +42,8 @@ class MemberConnection {
   MemberConnection(const StateDirectory& state_directory, const TcpAddress& address)
       : connection_(std::make_unique<TlsStream>(address, state_directory.GetCredentialsDirectory()),
                     address.ToString()) {}
+  explicit MemberConnection(FileDescriptor unix_socket)
+      : connection_(std::make_unique<PlainStream>(std::move(unix_socket)), "localhost") {}
 
   std::string CallMethod(std::string_view method, std::string_view message,
                          Duration timeout = EtcdConnection::kTransferTimeout) {
@@ -47,6 +67,20 @@ class MemberConnection {
   EtcdTransactionResult RunRequest(const EtcdRequest& request = {}) {
     return DecodeEtcdTransactionResult(
         CallMethod(kEtcdTransactionMethod, EncodeEtcdTransaction(request, {})));
+  }
+
+  // Returns full keys.
+  std::vector<std::string> ListCorruptKeys() {
+    std::vector<std::string> keys;
+    for (std::string begin(1, '\0');;) {
+      const EtcdTransactionResult page = DecodeEtcdTransactionResult(CallMethod(
+          kEtcdTransactionMethod, EncodeEtcdInspection(begin, kPageEntryCount), kHashTimeout));
+      for (const auto& [key, value] : page.inspected_entries) {
+        if (!IsRecordKey(key) && IsEntryCorrupt(key, value)) keys.push_back(key);
+      }
+      if (page.inspected_entries.size() < kPageEntryCount) return keys;
+      begin = page.inspected_entries.back().key + '\0';
+    }
   }
 
   // etcd refuses a compacted revision, even the latest, as in an idle cluster.
@@ -109,11 +143,18 @@ class MemberComparison {
     return first_hash.hash == second_hash.hash;
   }
 
-  void ReportCorruptMember(int member) const {
+  void ReportCorruptMember(int member, std::string_view reason = kEtcdDivergenceReason) const {
     MemberConnection connection = Connect(member);
     connection.RunRequest(MakeCorruptMemberReport(connection.RunRequest().member_id));
-    spdlog::error("etcd member {}: {}; {}", member, kEtcdDivergenceReason,
+    spdlog::error("etcd member {}: {}; {}", member, reason,
                   DescribeEtcdRepair(deployment_, member));
+  }
+
+  // Returns whether the member has a wrong checksum.
+  [[nodiscard]] bool ReportCorruptKeys(int member) const {
+    const std::vector<std::string> keys = Connect(member).ListCorruptKeys();
+    if (!keys.empty()) ReportCorruptMember(member, DescribeCorruptEntry(keys.front()));
+    return !keys.empty();
   }
 
  private:
@@ -138,8 +179,36 @@ EtcdRequest MakeCorruptMemberReport(std::uint64_t member_id) {
   return {.puts = {{MakeCorruptMemberKey(std::to_string(member_id)), {}}}};
 }
 
-void CompareEtcdHashes(const StateDirectory& state_directory, int member) {
+KeyRange MakeCorruptMemberRange() {
+  return {MakeCorruptMemberKey("0"), MakeCorruptMemberKey(":")};  // ':' follows '9'.
+}
+
+std::optional<CorruptionEvidence> TakeCorruptionEvidence(EtcdTransactionResult& result) {
+  std::vector<KeyValue>& values = result.response.values;
+  const bool is_marked =
+      std::ranges::count(values, MakeCorruptMemberKey(std::to_string(result.member_id)),
+                         &KeyValue::key) > 0;
+  std::erase_if(values, [](const KeyValue& entry) {
+    return entry.key.starts_with(MakeCorruptMemberKey(""));
+  });
+  for (const auto& [key, value] : result.inspected_entries) {
+    if (!IsRecordKey(key) && IsEntryCorrupt(key, value))
+      return CorruptionEvidence{DescribeCorruptEntry(key), is_marked};
+  }
+  if (!is_marked) return std::nullopt;
+  return CorruptionEvidence{std::string(kEtcdDivergenceReason), true};
+}
+
+void DeleteCorruptEntries(const StateDirectory& state_directory, int member) {
+  MemberConnection connection(ConnectToUnixSocket(state_directory.GetEtcdSocketPath(member)));
+  for (const std::string& key : connection.ListCorruptKeys())
+    connection.CallMethod(kEtcdTransactionMethod, EncodeEtcdDeletion(key));
+  connection.RunRequest({.deletions = {MakeCorruptMemberRange()}});
+}
+
+void VerifyEtcdDatabase(const StateDirectory& state_directory, int member) {
   const MemberComparison comparison(state_directory);
+  if (comparison.ReportCorruptKeys(member)) return;
   MemberConnection connection = comparison.Connect(member);
   const std::string key = MakeCorruptMemberKey(std::to_string(connection.RunRequest().member_id));
   const std::vector<int> peers = comparison.ListPeers(member);
@@ -149,6 +218,10 @@ void CompareEtcdHashes(const StateDirectory& state_directory, int member) {
     connection.RunRequest({.deletions = {{key}}});
     return;
   }
+  // Two members agree on corrupt data if one has sent the other a snapshot.
+  if (std::ranges::count_if(peers, [&](int peer) { return comparison.ReportCorruptKeys(peer); }) >
+      0)
+    return;
   Require<CorruptData>(peers.size() > 1,
                        "etcd members {} and {} differ; start the third to find the corrupt one",
                        member, peers[0]);

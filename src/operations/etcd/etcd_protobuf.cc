@@ -13,7 +13,8 @@ using protozero::pbf_tag_type;
 using protozero::pbf_wire_type;
 using protozero::pbf_writer;
 
-constexpr const char* kAbsentKey = "absent";  // Never written.
+// The lowest key, and as the end of a range, no limit.
+constexpr std::string_view kUnboundedKey("\0", 1);
 
 // Field numbers and enum values from rpc.proto and kv.proto of etcd's API version 3.
 enum TxnRequestField : std::uint8_t { kTxnCompare = 1, kTxnSuccess = 2, kTxnFailure = 3 };
@@ -30,9 +31,14 @@ enum CompareTarget : std::uint8_t {
   kTargetValue = 3
 };
 // Of RequestOp and ResponseOp.
-enum OperationField : std::uint8_t { kOperationRange = 1, kOperationPut = 2, kOperationDelete = 3 };
+enum OperationField : std::uint8_t {
+  kOperationRange = 1,
+  kOperationPut = 2,
+  kOperationDelete = 3,
+  kOperationTransaction = 4
+};
 enum PutField : std::uint8_t { kPutKey = 1, kPutValue = 2 };
-// Of RangeRequest and, without the limit and the revision, of DeleteRangeRequest.
+// Of RangeRequest and, up to the end, of DeleteRangeRequest.
 enum RangeField : std::uint8_t {
   kRangeKey = 1,
   kRangeEnd = 2,
@@ -88,6 +94,21 @@ void WriteRange(pbf_writer& transaction, TxnRequestField branch, OperationField 
 // NOSPACE.
 void WriteEmptyDeletion(pbf_writer& transaction) {
   WriteRange(transaction, kTxnSuccess, kOperationDelete, {kAbsentKey});
+}
+
+// The ranges have full keys. The nested transaction keeps their entries apart from those of reads.
+void WriteInspection(pbf_writer& transaction, const std::vector<KeyRange>& ranges,
+                     std::uint64_t revision) {
+  pbf_writer outer_operation(transaction, kTxnSuccess);
+  pbf_writer nested(outer_operation, kOperationTransaction);
+  for (const KeyRange& range : ranges) {
+    pbf_writer operation(nested, kTxnSuccess);
+    pbf_writer request(operation, kOperationRange);
+    request.add_bytes(kRangeKey, range.begin);
+    request.add_bytes(kRangeEnd, range.end);
+    if (range.limit != 0) request.add_int64(kRangeLimit, range.limit);
+    if (revision != 0) request.add_uint64(kRangeRevision, revision);
+  }
 }
 
 // The comparison is for equality by default.
@@ -156,6 +177,20 @@ std::string_view ReadHeader(std::string_view response) {
 
 }  // namespace
 
+const std::vector<KeyRange>& GetInspectedRanges() {
+  static const std::vector<KeyRange> ranges = [] {
+    std::vector<KeyRange> result{{std::string(kUnboundedKey)}};
+    for (const char* name : {"archive", "corrupt", "deployment", "events", "index", "log", "missed",
+                             "outcome", "rotation", "slow", "snapshot", "summary"}) {
+      result.back().end = fmt::format("{}{}/", kEtcdKeyPrefix, name);
+      result.push_back({fmt::format("{}{}0", kEtcdKeyPrefix, name)});  // '0' follows '/'.
+    }
+    result.back().end = std::string(kUnboundedKey);
+    return result;
+  }();
+  return ranges;
+}
+
 KeyRange MakeRecordRange() {
   KeyRange range{kDeploymentPrefix, kDeploymentPrefix};
   ++range.end.back();
@@ -192,6 +227,24 @@ std::string EncodeEtcdRead(const std::vector<KeyRange>& reads, std::uint64_t rev
   for (const KeyRange& range : reads) {
     WriteRange(transaction, kTxnSuccess, kOperationRange, range, revision);
   }
+  WriteInspection(transaction, GetInspectedRanges(), revision);
+  return message;
+}
+
+std::string EncodeEtcdInspection(const std::string& begin, std::uint32_t limit) {
+  std::string message;
+  pbf_writer transaction(message);
+  WriteInspection(transaction, {{begin, std::string(kUnboundedKey), limit}}, /*revision=*/0);
+  return message;
+}
+
+std::string EncodeEtcdDeletion(const std::string& full_key) {
+  std::string message;
+  pbf_writer transaction(message);
+  {
+    pbf_writer operation(transaction, kTxnSuccess);
+    pbf_writer(operation, kOperationDelete).add_bytes(kRangeKey, full_key);
+  }
   return message;
 }
 
@@ -222,6 +275,14 @@ EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
   result.response.status = ReadInteger(message, kTxnSucceeded) != 0 ? EtcdStatus::kApplied
                                                                     : EtcdStatus::kConditionFailed;
   for (const std::string_view operation : ReadStrings(message, kTxnResponses)) {
+    for (const auto nested :
+         ReadStrings(ReadString(operation, kOperationTransaction), kTxnResponses)) {
+      for (const auto entry : ReadStrings(ReadString(nested, kOperationRange), kRangeEntries)) {
+        const std::string_view value = ReadString(entry, kEntryValue);
+        result.inspected_entries.push_back(
+            {std::string(ReadString(entry, kEntryKey)), Bytes(value.begin(), value.end())});
+      }
+    }
     for (const auto entry : ReadStrings(ReadString(operation, kOperationRange), kRangeEntries)) {
       const std::string_view key = ReadString(entry, kEntryKey);
       const std::string_view value = ReadString(entry, kEntryValue);

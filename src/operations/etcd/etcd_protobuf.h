@@ -16,6 +16,8 @@ inline constexpr std::string_view kEtcdHashMethod = "/etcdserverpb.Maintenance/H
 inline constexpr std::string_view kEtcdStatusMethod = "/etcdserverpb.Maintenance/Status";
 inline constexpr std::string_view kEtcdMemberListMethod = "/etcdserverpb.Cluster/MemberList";
 
+inline constexpr const char* kAbsentKey = "absent";  // Never written.
+
 // The keys of deployment_records.h. Each write of one also writes kDeploymentVersionKey.
 inline constexpr const char* kDeploymentPrefix = "deployment/";
 inline constexpr const char* kDeploymentVersionKey = "deployment/version";
@@ -29,7 +31,8 @@ struct RecordCheck {
 struct EtcdTransactionResult {
   EtcdResponse response;  // Without `request_id`.
   std::uint64_t raft_term = 0;
-  std::vector<KeyValue> records;  // Those that a RecordCheck has read.
+  std::vector<KeyValue> records;            // Those that a RecordCheck has read.
+  std::vector<KeyValue> inspected_entries;  // With their full keys; for IsEntryCorrupt only.
   std::int64_t record_version = 0;
   std::uint64_t revision = 0;  // The member's latest.
   std::uint64_t member_id = 0;
@@ -53,14 +56,23 @@ struct EtcdMemberStatus {
   [[nodiscard]] bool IsLeader() const { return leader_id == member_id; }
 };
 
+// Returns the ranges of full keys outside the directories of Hulmesh, such as `log/`. They have the
+// few single keys, and any key whose name has become corrupt before its number. Such a key looks
+// absent or outdated under its own name, so each read inspects these ranges too.
+[[nodiscard]] const std::vector<KeyRange>& GetInspectedRanges();
+
 // The keys that a RecordCheck reads.
 [[nodiscard]] KeyRange MakeRecordRange();
 
 [[nodiscard]] std::string EncodeEtcdTransaction(const EtcdRequest& request,
                                                 const std::optional<RecordCheck>& record_check);
-// A transaction that reads the values at `revision`, or the latest if that is 0.
+// A transaction that reads the values at `revision`, or the latest if that is 0, and inspects
+// GetInspectedRanges.
 [[nodiscard]] std::string EncodeEtcdRead(const std::vector<KeyRange>& reads,
                                          std::uint64_t revision);
+// A transaction that inspects up to `limit` entries of one member, from the full key `begin` on.
+[[nodiscard]] std::string EncodeEtcdInspection(const std::string& begin, std::uint32_t limit);
+[[nodiscard]] std::string EncodeEtcdDeletion(const std::string& full_key);
 // Requests the hash of all keys and values up to `revision`, or up to the latest if that is 0.
 [[nodiscard]] std::string EncodeEtcdHashRequest(std::uint64_t revision);
 // Returns Raft's MsgTimeoutNow for the member that has reported `receiver`, in that term.

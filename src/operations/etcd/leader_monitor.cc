@@ -76,6 +76,7 @@ std::optional<EtcdLeaderMonitor::Election> EtcdLeaderMonitor::SelectFirstElectio
 }
 
 // A candidate whose log is shorter than the voter's loses, and the status does not show the length.
+// Its term is that of the last applied entry, so the lost election shows only as an absent leader.
 std::optional<EtcdLeaderMonitor::Election> EtcdLeaderMonitor::SelectSecondElection(
     const Outage& outage) const {
   const Election& first = outage.first_election.value();
@@ -83,9 +84,11 @@ std::optional<EtcdLeaderMonitor::Election> EtcdLeaderMonitor::SelectSecondElecti
     const Member& state = outage.members[member];
     if (member != first.candidate && state.status.member_id != first.failed_leader_id &&
         state.answered_probe_time >= outage.election_time + GetTimeout() &&
-        state.status.raft_term == raft_term_ + 1 && state.status.leader_id == 0 &&
+        state.status.raft_term == raft_term_ && state.status.leader_id == 0 &&
         state.status.applied_index >= state.status.committed_index) {
-      return Election{member, state.status, first.failed_leader_id};
+      Election election{member, state.status, first.failed_leader_id};
+      ++election.status.raft_term;
+      return election;
     }
   }
   return std::nullopt;

@@ -21,7 +21,7 @@ class EtcdLeaderMonitor {
 
   struct Election {
     int candidate = 0;
-    EtcdMemberStatus status;  // The candidate's.
+    EtcdMemberStatus status;  // The candidate's, with the term that Raft has now.
     std::uint64_t failed_leader_id = 0;
   };
   struct Actions {

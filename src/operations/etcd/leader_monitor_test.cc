@@ -52,6 +52,7 @@ class EtcdLeaderMonitorTest : public testing::Test {
       if (actions.election) {
         candidates_.push_back(actions.election->candidate);
         election_time_ = now_;
+        election_term_ = actions.election->status.raft_term;
       }
       repetition_count_ += actions.has_new_leader ? 1 : 0;
     }
@@ -63,6 +64,7 @@ class EtcdLeaderMonitorTest : public testing::Test {
   EtcdLeaderMonitor monitor_{[this](int member) { return member == 0 && is_leader_runnable_; }};
   std::vector<int> candidates_;
   Time election_time_ = kNever;
+  std::uint64_t election_term_ = 0;
   int repetition_count_ = 0;
 };
 
@@ -93,13 +95,12 @@ TEST_F(EtcdLeaderMonitorTest, AsksOtherFollowerOnceAfterLostElection) {
   members_[0].response_time = 1h;
   StartWriteAfter(3ms);
   RunUntil(250ms);
-  for (const int member : {1, 2}) {
-    members_[member].status.raft_term = kTerm + 1;
-    members_[member].status.leader_id = 0;
-  }
+  // etcd reports the term of the last applied entry.
+  for (const int member : {1, 2}) members_[member].status.leader_id = 0;
   RunUntil(3s);
   EXPECT_EQ(candidates_, (std::vector{1, 2}));
   EXPECT_LT(election_time_, 350ms);
+  EXPECT_EQ(election_term_, kTerm + 1);
 }
 
 TEST_F(EtcdLeaderMonitorTest, KeepsLeaderThatAnswersProbesAfterResetConnectionAndSlowSync) {

@@ -46,6 +46,8 @@ bool IsUnrelatedNodePort(const TcpAddress& address, std::span<const LinkKey> key
   return !is_wired && IsUdpPortClosed(address);
 }
 
+}  // namespace
+
 // A member that cannot load its certificate aborts the handshake, so that proves nothing.
 bool IsUnrelatedEtcdPort(const TcpAddress& address,
                          const std::filesystem::path& credentials_directory) {
@@ -62,8 +64,6 @@ bool IsUnrelatedEtcdPort(const TcpAddress& address,
   }
 }
 
-}  // namespace
-
 bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
                           const std::filesystem::path& credentials_directory,
                           const std::string& ip) {
@@ -77,11 +77,12 @@ bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
     addresses.push_back(deployment.GetNodeAddress(config, machine));
   }
   const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(credentials_directory);
-  return !std::ranges::all_of(ListOpenPorts(addresses), [&](const TcpAddress& address) {
-    return std::ranges::count(etcd_addresses, address) != 0
-               ? IsUnrelatedEtcdPort(address, credentials_directory)
-               : IsUnrelatedNodePort(address, keys, !deployment.link_ips.empty());
-  });
+  return !std::ranges::all_of(
+      ListOpenPorts(addresses, kAbsenceTimeout), [&](const TcpAddress& address) {
+        return std::ranges::count(etcd_addresses, address) != 0
+                   ? IsUnrelatedEtcdPort(address, credentials_directory)
+                   : IsUnrelatedNodePort(address, keys, !deployment.link_ips.empty());
+      });
 }
 
 bool IsNodeRunningWithConfig(const ClusterConfig& config, Deployment deployment,

@@ -7,6 +7,10 @@
 
 namespace hulmesh {
 
+// Returns whether the open port at `address` presents a certificate of another authority.
+[[nodiscard]] bool IsUnrelatedEtcdPort(const TcpAddress& address,
+                                       const std::filesystem::path& credentials_directory);
+
 // Returns whether a node or an etcd member of this host may run at `ip`. A paused one answers
 // nothing, so an open port counts unless it proves to be another program's or another cluster's.
 // The process must ignore SIGPIPE.

@@ -67,7 +67,7 @@ void PublishSettings(const ClusterConfig& config, const Deployment& deployment,
 
 ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment& deployment,
                                   EtcdGateway& gateway) {
-  const std::string value = gateway.ReadRecords(kSettingsKey)[kSettingsKey].value;
+  const std::string value = gateway.ReadKeys(kSettingsKey)[kSettingsKey].value;
   if (value.empty()) return config;
   const auto record = json::parse(value).get<SettingsRecord>();
   const std::string mismatch = DescribeMismatch(record, MakeRecord(config, deployment), deployment);

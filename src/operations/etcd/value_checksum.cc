@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "operations/etcd/etcd_protobuf.h"
 
 namespace hulmesh {
 namespace {
@@ -49,6 +50,20 @@ RecordIntegrity VerifyJsonRecord(std::string_view key, const std::string& value)
   if (record.erase(kChecksumField) == 0) return RecordIntegrity::kUnverified;
   return EncodeJsonRecord(key, std::move(record)) == value ? RecordIntegrity::kVerified
                                                            : RecordIntegrity::kCorrupt;
+}
+
+bool IsEntryCorrupt(std::string_view full_key, Bytes value) {
+  std::string_view key = full_key;
+  if (key.starts_with(kEtcdKeyPrefix)) key.remove_prefix(kEtcdKeyPrefix.size());
+  try {
+    if (RemoveChecksum(key, value)) return false;
+  } catch (const CorruptData&) {
+    return true;
+  }
+  const std::string text(value.begin(), value.end());
+  const bool is_record = key.starts_with(kDeploymentPrefix) ||
+                         text.find(fmt::format("\"{}\":", kChecksumField)) != std::string::npos;
+  return is_record && VerifyJsonRecord(key, text) == RecordIntegrity::kCorrupt;
 }
 
 }  // namespace hulmesh

@@ -23,4 +23,8 @@ enum class RecordIntegrity : std::uint8_t { kVerified, kUnverified, kCorrupt };
 // An empty `value` has no content to verify, and is kVerified.
 [[nodiscard]] RecordIntegrity VerifyJsonRecord(std::string_view key, const std::string& value);
 
+// Returns whether an entry has a wrong checksum of either kind, as after a change of its key.
+// `full_key` normally begins with kEtcdKeyPrefix.
+[[nodiscard]] bool IsEntryCorrupt(std::string_view full_key, Bytes value);
+
 }  // namespace hulmesh

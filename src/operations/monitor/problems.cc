@@ -34,6 +34,8 @@ std::string DescribeLinks(const json& document, const char* field, const char* s
   return names.empty() ? "" : fmt::format("links {} are {}", FormatList(names), state);
 }
 
+// A healthy member has completed a write, which proves a quorum, even of one member after a
+// recovery.
 std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
   std::vector<std::string> causes;
   for (const json& member : document["etcd_members"]) {
@@ -43,7 +45,7 @@ std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
                                  member["error"].get<std::string>()));
   }
   if (causes.empty() || document["state"] == "stopped" ||
-      lacks_quorum != (2 * causes.size() > document["etcd_members"].size())) {
+      lacks_quorum != (causes.size() == document["etcd_members"].size())) {
     return "";
   }
   return fmt::format("etcd {} {}", lacks_quorum ? "has no quorum:" : "runs without",

@@ -1,0 +1,65 @@
+#include "control/commit/outcome_import.h"
+
+#include <algorithm>
+
+#include "control/commit/outcome_archive.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint32_t kPageChunkCount = 32;
+constexpr int kMaxAttemptCount = 16;
+
+// The other old member may import the same chunk at the same time, with more or fewer outcomes.
+std::uint64_t MergeChunk(const HistoryReader& destination, std::uint64_t chunk,
+                         const std::vector<Outcome>& outcomes) {
+  const std::string key = MakeKey(KeySpace::kArchive, chunk);
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const EtcdResponse response = destination.RunRequest({.reads = {{key}}});
+    EtcdRequest request{.condition = response.values.empty() ? KeyValue{key} : response.values[0]};
+    std::vector<Outcome> merged;
+    if (!response.values.empty()) merged = Decode<std::vector<Outcome>>(response.values[0].value);
+    const std::size_t previous_count = merged.size();
+    for (const Outcome& outcome : outcomes) {
+      if (merged.empty() || outcome.step > merged.back().step) merged.push_back(outcome);
+    }
+    if (merged.size() == previous_count) return 0;
+    AppendChunk(chunk, merged, request);
+    if (destination.RunRequest(request).status == EtcdStatus::kApplied)
+      return merged.size() - previous_count;
+  }
+  throw Error(fmt::format("etcd has refused {} writes of key={}", kMaxAttemptCount, key));
+}
+
+}  // namespace
+
+std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader& source,
+                                    const HistoryReader& destination) {
+  if (source.GetHead().cluster_id != destination.GetHead().cluster_id) return 0;
+  const std::uint64_t chunk_length = limits.archive_chunk_length;
+  EtcdRequest incomplete_chunk;
+  AppendIncompleteChunk(limits, source.GetReplica(), incomplete_chunk);
+  const Registry& registry = destination.GetReplica().GetRegistry();
+  std::uint64_t imported_count = 0;
+  for (const RangeSet::Range& skipped : registry.results.skipped_steps.GetRanges()) {
+    // A recovery continues at the beginning of a chunk.
+    KeyRange range =
+        MakeKeyRange(KeySpace::kArchive, skipped.begin / chunk_length, skipped.end / chunk_length);
+    range.limit = kPageChunkCount;
+    const auto merge_entry = [&](const KeyValue& entry) {
+      if (entry.key < range.begin || entry.key >= range.end) return;
+      const std::uint64_t chunk = ParseKeyNumber(entry.key);
+      imported_count += MergeChunk(destination, chunk, Decode<std::vector<Outcome>>(entry.value));
+    };
+    std::ranges::for_each(incomplete_chunk.puts, merge_entry);
+    while (true) {
+      const EtcdResponse page = source.RunRequest({.reads = {range}});
+      std::ranges::for_each(page.values, merge_entry);
+      if (page.values.size() < kPageChunkCount) break;
+      range.begin = page.values.back().key + '\0';
+    }
+  }
+  return imported_count;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "control/commit/history_reader.h"
+
+namespace hulmesh {
+
+// Copies the outcomes of the steps that a recovery has skipped into the archive of `destination`,
+// from the etcd of `source`, which has continued without that recovery. The root writes no such
+// chunk, so it may run meanwhile. Returns the number of added outcomes. Throws Error if a chunk
+// keeps changing.
+std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader& source,
+                                    const HistoryReader& destination);
+
+}  // namespace hulmesh
