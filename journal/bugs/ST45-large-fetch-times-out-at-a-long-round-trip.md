@@ -15,13 +15,17 @@ A download requested 256 KiB in each round trip, which is 0.9 MB/s at one hop.
 
 ## Fix
 
-From a round trip of 20 ms on, a fetch doubles its window, up to 4 MiB, while a window takes at most 1 s and 1.5 times as long as the shortest one. Otherwise it halves it.
+From a round trip of 20 ms on, a fetch doubles its window, up to 4 MiB, while a window takes at most 1.5 times as long as the shortest one. Otherwise it halves it.
 The fetches above now take 11 and 19 s. Repairs keep the small window, so that they leave the links to steps.
+
+## Failed attempts
+
+At first a window also had to take at most 1 s. At a round trip of 1.2 s it then never grew, and 25 MB were not fetched within 60 s.
 
 ## Cost
 
 Such a fetch holds up to 4 MiB on its holder and on its own machine. On a slow link, every other window has 512 KiB. A read request has one more byte.
-A much larger result, or a path with a round trip of over 1 s, still needs a longer `timeout`.
+A much larger result still needs a longer `timeout`.
 
 ## Test
 

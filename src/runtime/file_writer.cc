@@ -39,7 +39,14 @@ FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool us
   int result = OpenWithRetries(path, mode | (uses_direct_io ? O_DIRECT : 0));
   if (result < 0 && errno == EINVAL) result = OpenWithRetries(path, mode);
   if (result < 0 && errno == ENOENT) return {};
-  return FileDescriptor(CheckSystemCall(result, "open {}", path.native()));
+  FileDescriptor file(CheckSystemCall(result, "open {}", path.native()));
+  // The flag is accepted even if the device needs a larger alignment than the log's blocks have.
+  struct statx status {};
+  if (uses_direct_io && statx(file.Get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+      std::max(status.stx_dio_offset_align, status.stx_dio_mem_align) > kDiskBlockBytes) {
+    CheckSystemCall(fcntl(file.Get(), F_SETFL, 0), "disable direct I/O for {}", path.native());
+  }
+  return file;
 }
 
 FileWriter::FileWriter(std::filesystem::path directory, bool fsync,

@@ -22,8 +22,8 @@ inline constexpr Duration kDirectoryCheckInterval = std::chrono::seconds(1);
 // Returns the result of open(2). It waits while the process or the system has no free descriptor,
 // so the event loop must not call it.
 [[nodiscard]] int OpenWithRetries(const std::filesystem::path& path, int flags);
-// Returns a closed descriptor if the file is absent. A file system without direct I/O uses its
-// cache.
+// Returns a closed descriptor if the file is absent. A file system without direct I/O in blocks of
+// kDiskBlockBytes uses its cache.
 [[nodiscard]] FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode,
                                           bool uses_direct_io);
 

@@ -76,8 +76,9 @@ struct ClusterConfig {
   // Returns the number of newer steps after which received results expire. A live job counts only
   // its own steps, and by default keeps a pass; any other counts the steps of the cluster.
   [[nodiscard]] int GetRetainedStepCount(bool is_job_live) const {
+    // An iteration adds two steps to its pass.
     return retained_step_count.value_or(
-        std::max(kDefaultRetainedStepCount, is_job_live ? layer_count : 0));
+        std::max(kDefaultRetainedStepCount, is_job_live ? layer_count + 2 : 0));
   }
   // Returns whether tokens and terms are compressed: only if that saves more time than it takes.
   [[nodiscard]] bool CompressesLinkRows() const;

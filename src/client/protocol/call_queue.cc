@@ -207,17 +207,33 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
       receipt_time_ = std::min(receipt_time_, now + kReceiptDelay);
     }
   } else if (!call->error) {
-    receipts_.resize(call->ranks.size());
-    for (std::size_t index = 0; index < call->ranks.size(); ++index) {
-      if (!call->ranks[index].is_verified) continue;
-      AppendClientMessage(ResultsReceived{call->outcome.value().step}, receipts_[index]);
-    }
-    receipt_time_ = std::min(receipt_time_, now + kReceiptDelay);
+    call->has_withheld_receipts_ = call->needs_delivery_ && !call->is_result_delivered_;
+    if (!call->has_withheld_receipts_) QueueReceipts(*call, now + kReceiptDelay);
   }
   call->error_call_.reset();
   call->failed_call_.reset();
   call->unresolved_call_.reset();
   host_.HandleCallRetired(call);
+}
+
+void CallQueue::QueueReceipts(const ClientCall& call, Time send_time) {
+  receipts_.resize(call.ranks.size());
+  for (std::size_t index = 0; index < call.ranks.size(); ++index) {
+    if (!call.ranks[index].is_verified) continue;
+    AppendClientMessage(ResultsReceived{call.outcome.value().step}, receipts_[index]);
+  }
+  receipt_time_ = std::min(receipt_time_, send_time);
+}
+
+void CallQueue::WithholdReceipts() {
+  for (const CallPointer& call : calls_) call->needs_delivery_ = true;
+}
+
+bool CallQueue::RecordResultDelivery(ClientCall& call) {
+  call.is_result_delivered_ = true;
+  if (!std::exchange(call.has_withheld_receipts_, false)) return false;
+  QueueReceipts(call, Time{});
+  return true;
 }
 
 void CallQueue::SendReceipts() {

@@ -34,6 +34,11 @@ class CallQueue {
   [[nodiscard]] Time Poll(Time activity_time, Time now);
   // Sends the receipts of acknowledged steps, which otherwise wait a moment to share a write.
   void SendReceipts();
+  // The caller has stopped waiting, and may resolve the open calls by `get_outcome` and `fetch`. So
+  // their results stay unclaimed until RecordResultDelivery.
+  void WithholdReceipts();
+  // Returns whether the next Poll has receipts to send for that.
+  [[nodiscard]] bool RecordResultDelivery(ClientCall& call);
 
   // Without `fails_step`, the nodes that have the call are not told.
   void CancelCall(const CallPointer& call, const std::string& cause, bool fails_step = true);
@@ -63,6 +68,7 @@ class CallQueue {
   [[nodiscard]] Time VerifyRanks(const CallPointer& call, Time activity_time, Time now);
   void SendCancel(const ClientCall& call);
   void RetireCall(const CallPointer& call, Time now);
+  void QueueReceipts(const ClientCall& call, Time send_time);
   [[nodiscard]] std::string DescribeWait(const ClientCall& call) const;
 
   const SessionOptions& options_;

@@ -135,6 +135,9 @@ class ClientCall {
   std::uint64_t delivery_count_ = 0;   // Of the exceptions that had reached the caller before it.
   bool is_withdrawn_ = false;          // The caller has rejected or cancelled it.
   bool is_error_delivered_ = false;
+  bool is_result_delivered_ = false;    // Or its early outputs.
+  bool needs_delivery_ = false;         // For its receipts. See CallQueue::WithholdReceipts.
+  bool has_withheld_receipts_ = false;  // It has retired without them.
   bool is_admitted_ = false;            // By the window.
   bool is_sent_ = false;                // To at least one node.
   bool is_decided_ = false;             // It has an outcome, or never gets one.

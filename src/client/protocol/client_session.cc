@@ -607,11 +607,11 @@ void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
 
 void ClientSession::RecordInterrupt() {
   if (calls_.GetCalls().empty()) return numbering_.RecordInterrupt();
-  numbering_.RecordWaitTimeout(calls_.GetCalls().back());
+  RecordWaitTimeout(calls_.GetCalls().back());
 }
 
 void ClientSession::RecordUnansweredQuery(const StepTicket& ticket) {
-  if (const CallPointer call = FindCall(ticket)) return numbering_.RecordWaitTimeout(call);
+  if (const CallPointer call = FindCall(ticket)) return RecordWaitTimeout(call);
   if (ticket.client != 0 && ticket.client != options_.client.id) return;
   if (ticket.job != 0 || ticket_ids_.contains(ticket.index))
     numbering_.RecordUnansweredQuery(GetCallId(ticket));
@@ -689,6 +689,7 @@ OutcomeUnknown ClientSession::HandleSynchronizeTimeout(std::uint64_t last_serial
   const auto end = std::ranges::partition_point(
       calls, [&](const CallPointer& call) { return call->serial <= last_serial; });
   const CallPointer& first = calls.front();
+  calls_.WithholdReceipts();
   numbering_.RecordSynchronizeTimeout(first, *std::prev(end));
   const std::string awaited = first->id
                                   ? fmt::format("the outcome of call {}", first->id->index)

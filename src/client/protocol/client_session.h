@@ -51,13 +51,17 @@ class ClientSession {
   void RecordOutcomeDelivery(const Outcome& outcome);
 
   // A wait for `call` has thrown OutcomeUnknown, and has left it in flight.
-  void RecordWaitTimeout(const CallPointer& call) { numbering_.RecordWaitTimeout(call); }
+  void RecordWaitTimeout(const CallPointer& call) {
+    calls_.WithholdReceipts();
+    numbering_.RecordWaitTimeout(call);
+  }
   // The caller has got an unrelated exception in place of the result of its latest call.
   void RecordInterrupt();
   // The caller has asked for the outcome of `ticket`, and has got an exception instead.
   void RecordUnansweredQuery(const StepTicket& ticket);
   // The caller has got the early outputs or the acknowledgement of `call`.
-  void RecordResultDelivery(const ClientCall& call, bool is_early) {
+  void RecordResultDelivery(ClientCall& call, bool is_early) {
+    has_input_ |= calls_.RecordResultDelivery(call);
     numbering_.RecordResultDelivery(call, is_early);
   }
 

@@ -77,18 +77,23 @@ void ClientRequestService::HandleConnectionClosed(ConnectionId connection) {
 
 void ClientRequestService::Poll(Time now) {
   for (auto& [id, task] : tasks_) {
-    if (!task.awaits_tracker) continue;
-    task.tracker_deadline = std::min(task.tracker_deadline, now + kTransferTimeout);
-    if (now >= task.tracker_deadline) BypassTracker(task);
+    if (task.awaited == Awaited::kNothing) continue;
+    task.bypass_time =
+        std::min(task.bypass_time, now + ScaleTimeout(kTransferTimeout, task.timeout_count));
+    if (now < task.bypass_time) continue;
+    if (std::exchange(task.awaited, Awaited::kNothing) == Awaited::kTracker) {
+      BypassTracker(task);
+    } else {
+      BypassNonMember(task);
+    }
   }
 }
 
 Time ClientRequestService::GetNextDeadline() const {
   Time deadline = kNever;
   for (const auto& [id, task] : tasks_) {
-    if (task.awaits_tracker)
-      deadline =
-          std::min(deadline, task.tracker_deadline == kNever ? Time{} : task.tracker_deadline);
+    if (task.awaited != Awaited::kNothing)
+      deadline = std::min(deadline, task.bypass_time == kNever ? Time{} : task.bypass_time);
   }
   return deadline;
 }
@@ -110,7 +115,7 @@ void ClientRequestService::StartTask(Task& task, const FetchRequest& request) {
     // Any member may have a release of format version 1 that is not yet in the log.
     task.has_asked_all_members = step < registry_.format1_step_count;
     if (task.has_asked_all_members) return LocateCopies(task, peers_.GetMembers());
-    task.awaits_tracker = true;
+    task.BeginRound(Awaited::kTracker);
     LocateCopies(task, std::array{peers_.GetTracker(rank), peers_.GetMachine()});
   });
 }
@@ -134,12 +139,10 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
 
 // Without etcd's quorum, no epoch removes a dead tracker.
 void ClientRequestService::BypassTracker(Task& task) {
-  task.awaits_tracker = false;
   for (const MachineId member : peers_.GetMembers()) {
     const auto download_copy = [this, member, round = task.round](
                                    Task& task, const LocateRequest::Reply& reply) {
       if (task.round != round || std::ranges::count(reply.holders, member) == 0) return;
-      ++task.round;
       task.tried_holders.Insert(member);
       std::erase(task.untried_holders, member);
       DownloadCopy(task, member);
@@ -148,12 +151,27 @@ void ClientRequestService::BypassTracker(Task& task) {
   }
 }
 
+// The silent holder may only be slow, so it stays a candidate, and the next timeout is longer.
+void ClientRequestService::BypassNonMember(Task& task) {
+  const auto download_copy = [this, round = task.round](
+                                 Task& task, const NonMemberLocator::SearchResult& result) {
+    const NonMemberLocator::Location& location = result.locations.front();
+    if (task.round != round || location.holder == kNoMachine) return;
+    transfer_.CancelDownload(task.download_id);
+    task.tried_non_members.Erase(task.non_member);
+    task.timeout_count = IncrementTimeoutCount(task.timeout_count);
+    DownloadCopy(task, location.holder, location.key);
+  };
+  task.search_id = locator_.StartSearch(
+      {&task.result, 1}, locator_.ListPossibleHolders(task.result.step) - task.tried_non_members,
+      BindTask(task, download_copy));
+}
+
 // One round of all members finds a copy, unless a repair and the removal of a surplus copy move it
 // meanwhile. The tracker then knows the new holder, so it is asked last, also after the
 // non-members.
 void ClientRequestService::ContinueFetch(Task& task) {
-  ++task.round;
-  task.awaits_tracker = false;
+  task.BeginRound(Awaited::kNothing);
   if (!task.untried_holders.empty() && !task.is_released) {
     const MachineId holder = task.untried_holders.back();
     task.untried_holders.pop_back();
@@ -190,10 +208,7 @@ void ClientRequestService::ContinueFetch(Task& task) {
 void ClientRequestService::SearchNonMembers(Task& task) {
   const auto handle_result = [this](Task& task, const NonMemberLocator::SearchResult& result) {
     const NonMemberLocator::Location& location = result.locations.front();
-    if (location.holder != kNoMachine) {
-      task.tried_non_members.Insert(location.holder);
-      return DownloadCopy(task, location.holder, location.key);
-    }
+    if (location.holder != kNoMachine) return DownloadCopy(task, location.holder, location.key);
     task.is_received |= location.is_received;
     task.non_members_without_copy = result.machines_without_copy;
     ContinueFetch(task);
@@ -205,7 +220,13 @@ void ClientRequestService::SearchNonMembers(Task& task) {
 
 void ClientRequestService::DownloadCopy(Task& task, MachineId holder,
                                         const std::optional<CopyKey>& direct_key) {
+  task.BeginRound(direct_key ? Awaited::kNonMember : Awaited::kNothing);
+  if (direct_key) {
+    task.non_member = holder;
+    task.tried_non_members.Insert(holder);
+  }
   const auto send_row = [this](Task& task, const Seal& seal, const StoredRow& row) {
+    task.BeginRound(Awaited::kNothing);
     const auto result = DecodeStoredRow(row, config_.GetResultRowBytes(), row_buffer_);
     Require<CorruptData>(result.has_value(), "a downloaded row of step={} is corrupt",
                          task.result.step);

@@ -40,6 +40,8 @@ class ClientRequestService {
  private:
   // New for each start of a request, so that a late callback finds none.
   using TaskId = std::uint64_t;
+  // A machine that a fetch bypasses if it stays silent, since no epoch may ever end that wait.
+  enum class Awaited : std::uint8_t { kNothing, kTracker, kNonMember };
   struct Task {
     TaskId id = 0;
     ConnectionId connection = 0;
@@ -47,8 +49,9 @@ class ClientRequestService {
     std::size_t awaited_reply_count = 0;
     std::uint64_t round = 0;  // The replies to the requests of earlier rounds are ignored.
     // For a fetch.
-    bool awaits_tracker = false;     // In its first round, until all members are asked too.
-    Time tracker_deadline = kNever;  // Until the next Poll.
+    Awaited awaited = Awaited::kNothing;
+    Time bypass_time = kNever;          // Of `awaited`; the next Poll sets it.
+    MachineId non_member = kNoMachine;  // Of the latest direct download.
     ResultId result;
     MachineSet tried_holders;
     std::vector<MachineId> untried_holders;
@@ -68,6 +71,12 @@ class ClientRequestService {
     std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.
     // For a list.
     std::map<StepId, StoredStep> steps;
+
+    void BeginRound(Awaited awaited_machine) {
+      ++round;
+      awaited = awaited_machine;
+      bypass_time = kNever;
+    }
   };
   using Continuation = std::function<void(Task&)>;
 
@@ -86,8 +95,9 @@ class ClientRequestService {
 
   void StartTask(Task& task, const FetchRequest& request);
   void LocateCopies(Task& task, std::span<const MachineId> machines);
-  // Downloads from the first member that has a copy, unless the current round ends before.
+  // Both download from the first other machine that has a copy, unless the round ends before.
   void BypassTracker(Task& task);
+  void BypassNonMember(Task& task);
   void ContinueFetch(Task& task);
   void SearchNonMembers(Task& task);
   void DownloadCopy(Task& task, MachineId holder, const std::optional<CopyKey>& direct_key = {});

@@ -7,8 +7,7 @@ namespace {
 
 constexpr std::size_t kMinWindowBytes = 256 << 10;
 constexpr std::uint8_t kMaxWindowExponent = 4;
-// A fetch's window grows only from this round trip on. It stays short enough for concurrent fetches
-// to get a row before their clients try another node.
+// A fetch's window grows only from this round trip on.
 constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
 // A link sends a message whole, so a larger one would delay control messages.
 constexpr std::size_t kChunkBytes = 8 << 10;
@@ -26,8 +25,7 @@ void CopyTransfer::Download::AddRow(const Seal& seal, const StoredRow& row) {
 void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
   min_window_duration = std::min(min_window_duration, window_duration);
   const bool is_latency_bound =
-      min_window_duration >= kLongRoundTripTime &&
-      window_duration <= std::min(min_window_duration * 3 / 2, kTransferTimeout);
+      min_window_duration >= kLongRoundTripTime && window_duration <= min_window_duration * 3 / 2;
   window_exponent =
       std::clamp<int>(window_exponent + (is_latency_bound ? 1 : -1), 0, kMaxWindowExponent);
 }

@@ -35,6 +35,7 @@ std::size_t MeasureLargestWindow(Duration latency, Duration byte_time) {
 
 TEST(CopyTransferTest, WindowOfAFetchGrowsAtALongRoundTrip) {
   EXPECT_GT(MeasureLargestWindow(/*latency=*/140ms, /*byte_time=*/8ns), 2048U);
+  EXPECT_GT(MeasureLargestWindow(/*latency=*/800ms, /*byte_time=*/8ns), 2048U);
 }
 
 TEST(CopyTransferTest, WindowOfAFetchStaysSmallAtAShortRoundTrip) {

@@ -345,5 +345,44 @@ TEST(DiskFaultTest, EmptyFileSystemsTakeTheCopiesOfManyFullOnesOfTheirHost) {
   EXPECT_EQ(cluster.GetFetchStatus(0, step, 0), FetchStatus::kOk);
 }
 
+TEST(DiskFaultTest, FetchLeavesANonMemberThatSendsNoRow) {
+  for (const MachineId stalled : {0, 1}) {
+    TestStoreCluster cluster;
+    const StepId step = StoreOneResult(cluster);
+    for (const MachineId id : {0, 1}) cluster.machines[id].is_cut_off = true;
+    for (const MachineId id : {2, 3}) cluster.machines[id].disk.SetCapacity(0);  // No repair.
+    cluster.machines[stalled].disk.SetStalled(true);
+    cluster.BeginEpoch();
+    cluster.machines[2].store->HandleFetch(1, {1, step, 0});
+    cluster.Run(milliseconds(1100));
+    EXPECT_EQ(cluster.TakeFetched(2).value().rows.size(), 5U);
+  }
+}
+
+TEST(DiskFaultTest, ReleaseOfScatteredSmallStepsFreesTheirSpace) {
+  ClusterConfig config = MakeTestConfig("2x1x1");
+  config.retained_step_count = 10000;
+  TestStoreCluster cluster(config);
+  for (auto& machine : cluster.machines) machine.disk.SetCapacity(3 << 20, 1 << 20);
+  const JobId job = cluster.CreateJob();
+  const auto fill_disks = [&] {
+    std::vector<StepId> steps;
+    for (int failure_count = 0; failure_count < 3;) {
+      const CallId call = cluster.GetNextCall(job);
+      cluster.StoreResults(call, 0, 40);
+      while (!cluster.GetState(call, 0).is_confirmed && !cluster.GetState(call, 0).failure)
+        cluster.Run(milliseconds(10));
+      const bool is_confirmed = cluster.GetState(call, 0).is_confirmed;
+      const StepId step = cluster.Decide(call, std::vector<MachineId>(is_confirmed ? 1 : 0));
+      if (is_confirmed) steps.push_back(step);
+      failure_count = is_confirmed ? 0 : failure_count + 1;
+    }
+    return steps;
+  };
+  const std::vector<StepId> steps = fill_disks();
+  for (std::size_t index = 0; index < steps.size(); index += 3) cluster.Release(0, steps[index]);
+  EXPECT_GT(fill_disks().size(), steps.size() / 3 * 3 / 4);
+}
+
 }  // namespace
 }  // namespace hulmesh

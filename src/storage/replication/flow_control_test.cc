@@ -71,8 +71,9 @@ TEST_P(FlowControlTest, StalledDiskGetsOneWindowOfManyBackups) {
       AppendRows(cluster, {first_call.job, index}, 8, kRowCount / 16);
     cluster.Run(seconds(1));
     EXPECT_LT(disk.GetUnwrittenBytes(), kMaxUnwrittenBytes + kBackupWindowBytes + kSlackBytes);
-    if (stalled == 1)
+    if (stalled == 1) {
       EXPECT_LT(CountSentBytes(cluster), kMaxUnwrittenBytes + kBackupWindowBytes + kSlackBytes);
+    }
     disk.SetStalled(false);
     for (CallIndex index = 0; index < 16; ++index) {
       cluster.Run(milliseconds(300));

@@ -37,12 +37,12 @@ TEST(RetentionTest, LiveJobKeepsItsPassWhateverOtherJobsCommit) {
   config.layer_count = 20;
   TestStoreCluster cluster(config);
   const JobId job = cluster.CreateJob();
-  CommitSteps(cluster, job, 21);
+  CommitSteps(cluster, job, 23);  // One more than an iteration has.
   CommitSteps(cluster, cluster.CreateJob(), 50);
   EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kExpired);
   EXPECT_EQ(cluster.GetFetchStatus(2, 1, 0), FetchStatus::kOk);
   cluster.Append(JobEnded{job});
-  EXPECT_EQ(cluster.GetFetchStatus(2, 20, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetFetchStatus(2, 22, 0), FetchStatus::kExpired);
 }
 
 TEST(RetentionTest, UnclaimedResultExpiresByServingTimeAlone) {

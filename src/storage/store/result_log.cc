@@ -65,6 +65,7 @@ void ResultLog::Recover(const RecordVisitor& visit) {
         continue;
       }
       const auto size = static_cast<std::uint32_t>(record->GetSize());
+      segment.dead_bytes += size;  // Until RetainRecord.
       visit(*record, {id, offset, size});
       offset += size;
       write_offset_ = offset;
@@ -164,12 +165,15 @@ bool ResultLog::AppendInPlace(CopyNumber owner, RowBlock& block,
 }
 
 void ResultLog::RetainRecord(CopyNumber owner, const RecordLocation& location) {
-  AddLiveRecord(segments_.at(location.segment), owner, location.size);
+  Segment& segment = segments_.at(location.segment);
+  segment.dead_bytes -= location.size;
+  AddLiveRecord(segment, owner, location.size);
 }
 
 void ResultLog::ReleaseRecord(const RecordLocation& location) {
   Segment& segment = segments_.at(location.segment);
   segment.live_bytes -= location.size;
+  segment.dead_bytes += location.size;
   live_bytes_ -= location.size;
   segment.change_time = now_;
   if (segment.live_bytes == 0) RetireSegmentIfEmpty(location.segment);
@@ -428,6 +432,7 @@ void ResultLog::RetireSegmentIfEmpty(SegmentId id) {
     return;
   }
   segment.owners = {};
+  segment.dead_bytes = 0;
   if (id == compacted_segment_) compacted_segment_.reset();
   empty_segments_.push_back({id, GetNextSync()});
   ScheduleMaintenance();

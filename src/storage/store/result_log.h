@@ -129,6 +129,7 @@ class ResultLog {
     std::uint64_t size = 0;
     std::uint64_t nonce = 0;
     std::uint64_t live_bytes = 0;
+    std::uint64_t dead_bytes = 0;  // Of released records, without the padding.
     int reader_count = 0;
     std::vector<CopyNumber> owners;  // Of all records, with few repetitions.
     Time change_time{};

@@ -172,6 +172,8 @@ bool ResultLog::HasReclaimableBytes(SegmentId id) const {
   const std::uint64_t unused_bytes = GetUnusedBytes(id);
   // A segment without records or unused bytes becomes spare with the next sync.
   if (segment.live_bytes == 0 && unused_bytes == 0 && &segment != active_segment_) return false;
+  // A rewrite needs padding too, so small segments tolerate much of that, but no more dead records.
+  if (unused_bytes == 0 && segment.dead_bytes > segment.size / kMinReclaimedDivisor) return true;
   const std::uint64_t other_bytes = GetUnusedBytes() - unused_bytes;
   const std::uint64_t required_bytes = std::max(AddMargin(reserved_bytes_), other_bytes);
   const std::uint64_t needed_bytes =
