@@ -61,4 +61,4 @@ Three planted bugs, on noticing a failure, accepting a worker and closing a call
 
 The simulator judges rows without knowing a call's start: all calls between two exceptions of a client must fit one run of the job. Its first campaign found that calls cancelled by `close` were reported as timeouts.
 
-**Not done:** a timeout does not name the late host, and `bench --no-durable` runs on one host only.
+**Not done:** `bench --no-durable` runs on one host only. Failures and their counts are in [non-durable-failures.md](non-durable-failures.md).

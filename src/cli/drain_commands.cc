@@ -37,6 +37,7 @@ class Drainer {
   }
 
   void Drain() {
+    WaitForLateWorkers();
     CheckRemainingMachines();
     const MachineSet newly_drained = machines_ - status_.drained;
     requests_.SetDrained(machines_, true, limits_);
@@ -160,6 +161,19 @@ class Drainer {
     throw Error(fmt::format(
         "machines {} are drained, but not safe to stop; repeat the command, or run undrain: {}",
         machines_.ToString(), cause.what()));
+  }
+
+  // Such a worker is known to serve, or to be blocked, only once it answers or the step ends.
+  void WaitForLateWorkers() {
+    MachineSet workers = (FindLateWorkers(status_) & status_.available_workers) - machines_;
+    if (workers.IsEmpty()) return;
+    WaitUntil(
+        fmt::format("the workers of machines {} have answered a stuck step", workers.ToString()),
+        [&] {
+          workers = workers & FindLateWorkers(status_) & status_.available_workers;
+          return workers.IsEmpty();
+        });
+    status_.members = status_.members - status_.suspected;
   }
 
   void WaitUntilSafeToStop() {

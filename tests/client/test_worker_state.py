@@ -22,6 +22,7 @@ from python_support import (
     combine_slot_terms,
     list_expert_sets,
     make_batches,
+    run_negating_expert,
     run_scaling_expert,
     start_small_cluster,
     wait_for_member_count,
@@ -119,8 +120,12 @@ def test_client_whose_update_has_raised_supplies_no_term_of_a_two_call_step():
         batches = make_batches(client, 100)
 
         def run_step():
-            peer_step = executor.submit(lambda: combine_slot_terms(peer, peer.dispatch({}, label=0)))
-            result = combine_slot_terms(client, client.dispatch(batches, allow_refused=True, label=0))
+            peer_step = executor.submit(
+                lambda: combine_slot_terms(peer, peer.dispatch({}, label=0))
+            )
+            result = combine_slot_terms(
+                client, client.dispatch(batches, allow_refused=True, label=0)
+            )
             peer_step.result()
             return result
 
@@ -171,3 +176,48 @@ def test_restarted_job_gets_refusals_while_a_replacement_loads(is_dead_at_start)
         cleanup.callback(may_load.set)
         experts = sorted(list_expert_sets(client)[FAULTY_RANK])
         assert_refuses_only(run_step()[0], batches[0], experts, run_scaling_expert)
+
+
+def test_drain_waits_for_the_worker_that_a_stuck_step_waits_for(run_hulmesh):
+    with start_workers(replicas=2) as (cluster, _, expert), cluster.connect() as client:
+        expert.fault = "block"
+        step = client.submit(make_batches(client, 16), timeout=100)
+        wait_until(lambda: any(job["awaited"] for job in cluster.get_status()["jobs"]))
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines=2", "--timeout=3")
+        assert "workers of machines [3]" in run_hulmesh(*command, check=False).stderr
+        assert cluster.get_status()["drained_machines"] == []
+        expert.recover()
+        step.result()
+
+
+def test_failed_load_of_the_placement_in_use_is_repeated():
+    errors = [OSError("the file system is busy")]
+
+    def load_experts(rank, experts):
+        if errors:
+            raise errors.pop()
+
+    options = LOAD_OPTIONS | {"load_fn": load_experts, "expert_fn": run_scaling_expert}
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        cluster.connect(**options) as client,
+    ):
+        wait_until(lambda: not errors)
+        wait_for_absent_workers(cluster, [])
+        exchange_and_check(client)
+
+
+def test_dead_replica_gives_refusals_beside_another_model():
+    flags = {"experts": 2, "top_k": 1, "placement": [0, 1, 0, 1], "allow_faults": True}
+    with (
+        start_small_cluster("4x1x1", expert_mode="client", **flags) as cluster,
+        cluster.connect([0, 1], model_id="first", expert_fn=run_scaling_expert),
+        cluster.connect([2, 3], model_id="second", expert_fn=run_negating_expert),
+        cluster.connect([0], model_id="first") as client,
+    ):
+        exchange_and_check(client)
+        cluster.inject_fault("kill", machine=1)
+        batches = make_batches(client, 20)
+        result = client.exchange(batches, allow_refused=True)
+        assert_refuses_only(result[0], batches[0], [1], run_scaling_expert)
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [1])

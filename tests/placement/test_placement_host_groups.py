@@ -144,10 +144,12 @@ def test_rebalancer_replicates_a_hot_expert_beside_two_models(running_models):
         check_exchange(second)
 
 
-def test_rebalancer_replaces_a_dead_worker_although_no_step_commits():
+def test_rebalancer_replaces_a_dead_worker_beside_another_model():
     with start_two_models(rebalance_slots=8) as (cluster, first, second):
         kill_machine(cluster, 3)
-        wait_until(lambda: is_served(first))
+        batches = make_batches(first, 40)
+        wait_until(lambda: not first.exchange(batches, allow_refused=True)[0].refused.any())
+        check_exchange(first)
         check_exchange(second)
 
 

@@ -58,6 +58,7 @@ void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
   if (!requested_experts_ || reply.request_id != request_id_) return;
   if (reply.error.empty()) {
     has_loaded_once_ = true;
+    error_.clear();
     SetConfirmedExperts(std::move(*requested_experts_));
     is_loaded_ |= !needs_request_;
   } else if (!needs_request_) {

@@ -17,6 +17,9 @@ class ExpertLoader {
   bool FollowPlacement(const PlacementTable& placements, MachineId machine, int machine_count);
   // The worker has attached again. It still holds its confirmed experts.
   void RepeatRequest();
+  // Repeats a request that has failed. No token waits for its result. Requires HasFailed.
+  void RetryRequest() { needs_request_ = true; }
+  [[nodiscard]] bool HasFailed() const { return !error_.empty() && !HasOpenRequest(); }
   [[nodiscard]] bool HasRequest() const { return needs_request_ && !requested_experts_; }
   // Returns the message to send. Requires HasRequest.
   [[nodiscard]] LoadExperts TakeRequest();
@@ -26,7 +29,7 @@ class ExpertLoader {
   [[nodiscard]] const std::shared_ptr<const PlacementRows>& GetConfirmedExperts() const {
     return confirmed_experts_;
   }
-  [[nodiscard]] bool IsLoading() const { return needs_request_ || requested_experts_.has_value(); }
+  [[nodiscard]] bool IsLoading() const { return HasOpenRequest() && error_.empty(); }
   // True after a successful load, if all experts of the placement in use are confirmed.
   [[nodiscard]] bool HoldsCurrentExperts() const { return holds_current_experts_; }
   // True if the prepared placement has an expert on this machine that the one in use has not.
@@ -34,6 +37,9 @@ class ExpertLoader {
   [[nodiscard]] ExpertLoadState GetState() const { return {is_loaded_, error_}; }
 
  private:
+  [[nodiscard]] bool HasOpenRequest() const {
+    return needs_request_ || requested_experts_.has_value();
+  }
   void SetConfirmedExperts(PlacementRows experts);
 
   std::optional<LogPosition> change_position_;

@@ -1,5 +1,7 @@
 #include "control/exchange/snapshot_builder.h"
 
+#include "protocol/link_records.h"
+
 namespace hulmesh {
 namespace {
 
@@ -10,6 +12,8 @@ RankCalls GetRankCalls(const JobRank& rank) {
 JobSnapshot MakeJobSnapshot(const Job& job, MachineId machine, const JobSnapshot* previous) {
   JobSnapshot snapshot{job.id, job.version, job.next_index};
   if (job.is_running && job.start) snapshot.start_position = job.start->position;
+  snapshot.has_own_model = std::ranges::any_of(
+      job.clients, [](const JobClient& client) { return !client.description.model_id.empty(); });
   if (const JobRank* rank = job.FindRank(machine)) {
     snapshot.local_calls = GetRankCalls(*rank);
     const JobClient* client = job.FindClient(rank->client);
@@ -24,6 +28,15 @@ JobSnapshot MakeJobSnapshot(const Job& job, MachineId machine, const JobSnapshot
   std::ranges::transform(job.ranks, ranks.begin(), GetRankCalls);
   snapshot.ranks = std::move(ranks);
   return snapshot;
+}
+
+std::vector<std::uint64_t> ListModelHashes(const WorkerTable& workers) {
+  std::vector<std::uint64_t> hashes;
+  for (const MachineId machine : workers.GetAssignedMachines().ToVector()) {
+    hashes.resize(machine);
+    hashes.push_back(HashModelId(workers.GetWorker(machine).client.GetModelKey()));
+  }
+  return hashes;
 }
 
 }  // namespace
@@ -41,6 +54,7 @@ void UpdateSnapshot(const Registry& registry, MachineId machine, ForwardingSnaps
   }
   snapshot.jobs = std::move(jobs);
   snapshot.next_job_id = registry.jobs.GetNextJobId();
+  snapshot.worker_model_hashes = ListModelHashes(registry.workers);
 
   const PlacementTable& table = registry.placements;
   if (snapshot.placement != nullptr &&

@@ -5,6 +5,8 @@ namespace {
 
 // A change of the placement waits this long for a paused, blocked or failing worker that it needs.
 constexpr auto kFaultyWorkerTimeout = std::chrono::seconds(10);
+constexpr Duration kMinReloadDelay = std::chrono::seconds(1);
+constexpr Duration kMaxReloadDelay = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -163,8 +165,24 @@ bool WorkerManager::HasPendingLoad() const {
          });
 }
 
+void WorkerManager::RepeatFailedLoad() {
+  if (!worker_) return;
+  ExpertLoader& loader = worker_->loader;
+  if (loader.HoldsCurrentExperts()) worker_->reload_delay = {};
+  if (loader.HoldsCurrentExperts() || !loader.HasFailed() ||
+      context_.registry.placements.FindPrepared() != nullptr) {
+    worker_->reload_time = kNever;
+  } else if (worker_->reload_time == kNever) {
+    worker_->reload_delay = std::clamp(2 * worker_->reload_delay, kMinReloadDelay, kMaxReloadDelay);
+    worker_->reload_time = context_.now + worker_->reload_delay;
+  } else if (context_.now >= worker_->reload_time) {
+    loader.RetryRequest();
+  }
+}
+
 void WorkerManager::Poll() {
   UpdateFaultTime();
+  RepeatFailedLoad();
   if (!worker_ || !HasPendingLoad()) return;
   context_.send_to_client(worker_->connection, EncodeClientMessage(worker_->loader.TakeRequest()));
 }

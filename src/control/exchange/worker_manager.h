@@ -39,6 +39,8 @@ class WorkerManager {
     ClientId client = 0;
     ExpertLoader loader;
     Time attach_time{};
+    Duration reload_delay{};  // Doubles with each failed load of the placement in use.
+    Time reload_time = kNever;
   };
 
   // A worker without a model gets no request either.
@@ -49,6 +51,8 @@ class WorkerManager {
   // Returns why a worker that holds its experts does not serve, or nullptr.
   [[nodiscard]] const char* DescribeFault() const;
   void UpdateFaultTime();
+  // Repeats a failed load of the placement in use, which no change of the placement may follow.
+  void RepeatFailedLoad();
   [[nodiscard]] WorkerSnapshot MakeSnapshot() const;
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.

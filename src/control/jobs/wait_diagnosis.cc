@@ -43,7 +43,7 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
       distant_ranks.Insert(machine);
   }
   // Each cause can lead to the later ones.
-  const std::array<std::pair<MachineSet, const char*>, 8> causes = {{
+  const std::array<std::pair<MachineSet, const char*>, 9> causes = {{
       {ranks_by_phase[CallPhase::kNotSubmitted], "ranks {} have not submitted"},
       {ranks_by_phase[CallPhase::kUploading], "ranks {} have not sent all of their rows"},
       {ranks_by_phase[CallPhase::kNotCombined], "ranks {} have not called combine"},
@@ -51,7 +51,12 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
       {distant_ranks,
        "ranks {} have not submitted, by the latest answers of their machines, which are distant or "
        "silent"},
-      {silent_machines, "machines {} do not answer"},
+      // An inquiry can be shorter than a round trip, so silence alone names no culprit.
+      {silent_machines & call_ranks,
+       "no cause is known; ranks {} may not have submitted, since no answer has arrived from their "
+       "machines, which are distant or silent"},
+      {silent_machines,
+       "no cause is known; no answer has arrived from machines {}, which are distant or silent"},
       {ranks_by_phase[CallPhase::kRunning], "tokens of ranks {} are still on the links"},
       {late_holders, "machines {} have not stored their copies"},
   }};

@@ -37,6 +37,7 @@ struct JobSnapshot {
   ClientId serving_client = 0;                // The client of this rank, if it serves experts.
   SharedVector<RankCalls> ranks;
   LogPosition first_start_position = UINT64_MAX;
+  bool has_own_model = false;  // A client names it, so no later start accepts another one.
 
   [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
 };
@@ -106,6 +107,8 @@ struct ForwardingSnapshot {
   MachineSet drained_machines;
   std::vector<JobSnapshot> jobs;  // Ascending by id.
   JobId next_job_id = 1;
+  // For each machine, the model of its latest worker, or 0. It may be shorter.
+  SharedVector<std::uint64_t> worker_model_hashes;
   std::shared_ptr<const PlacementSnapshot> placement;
   std::shared_ptr<const HostSnapshot> hosts;
   std::shared_ptr<const LinkSnapshot> links;

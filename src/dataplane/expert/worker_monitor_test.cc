@@ -53,5 +53,28 @@ TEST_F(WorkerMonitorTest, ReportsNoWorkerWhoseRequestsWereCancelledInTime) {
   EXPECT_FALSE(monitor_.Poll(now_ + 1h));
 }
 
+TEST_F(WorkerMonitorTest, OverdueWorkerIsBlockedAfterASecondUntilItsCallsEnd) {
+  EXPECT_FALSE(RunCall(1ms));
+  monitor_.HandleRequest(1, now_);
+  EXPECT_TRUE(monitor_.Poll(now_ + 900ms));
+  EXPECT_FALSE(monitor_.IsBlocked());
+  EXPECT_FALSE(monitor_.Poll(now_ + 1100ms));
+  EXPECT_TRUE(monitor_.IsBlocked());
+  monitor_.HandleProgress(0, now_ + 2s);
+  EXPECT_FALSE(monitor_.IsBlocked() || monitor_.IsUnresponsive());
+}
+
+TEST_F(WorkerMonitorTest, WorkerIsBlockedInACancelledFirstCallOnlyIfThatGoesOn) {
+  for (const bool has_returned : {true, false}) {
+    monitor_.HandleRequest(1, now_);
+    EXPECT_TRUE(monitor_.AbandonRequests());
+    monitor_.HandleCancellation();
+    if (has_returned) monitor_.HandleProgress(0, now_);
+    now_ += 2s;
+    EXPECT_FALSE(monitor_.Poll(now_));
+    EXPECT_EQ(monitor_.IsBlocked(), !has_returned);
+  }
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -151,7 +151,9 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
   for (const UnavailableSlots& answer : failed.answers) {
     const bool has_other_model = answer.reason == UnavailableReason::kOtherModel ||
                                  answer.reason == UnavailableReason::kOwnerChanged;
-    if (!has_other_model || (answer.slots & final_slots) == 0) continue;
+    if (!has_other_model ||
+        (answer.slots & final_slots & ~FindSlotsOfOwnModel(token_index, failed)) == 0)
+      continue;
     Fail(answer);
     return;
   }
@@ -162,6 +164,32 @@ void OneCallSource::RetryToken(std::uint32_t token_index) {
 bool OneCallSource::IsTemporary(const UnavailableSlots& answer) const {
   return answer.reason == UnavailableReason::kStarting ||
          (answer.reason == UnavailableReason::kNoWorker && GetContext().now < GetWorkerDeadline());
+}
+
+SlotMask OneCallSource::FindSlotsOfOwnModel(std::uint32_t token_index,
+                                            const FailedHosts& failed) const {
+  const ForwardingSnapshot& snapshot = *GetContext().snapshot;
+  const JobSnapshot* job = snapshot.FindJob(GetTag().job);
+  if (job == nullptr || !job->has_own_model) return 0;
+  // This machine's log may not have their change of the model yet.
+  MachineSet other_hosts;
+  for (const UnavailableSlots& answer : failed.answers) {
+    if (answer.reason == UnavailableReason::kOtherModel) other_hosts.Insert(answer.host);
+  }
+  const auto has_model = [&](MachineId host) {
+    return !other_hosts.Contains(host) && host < snapshot.worker_model_hashes.size() &&
+           snapshot.worker_model_hashes[host] == GetTag().model_hash;
+  };
+  const Placement& placement = *snapshot.placement->current;
+  const std::span<const ExpertId> expert_ids = GetExpertIds(token_index);
+  SlotMask slots = 0;
+  for (std::size_t slot = 0; slot < expert_ids.size(); ++slot) {
+    if (expert_ids[slot] != kNoExpert &&
+        std::ranges::any_of(placement.GetHosts(GetTag().layer, expert_ids[slot]), has_model)) {
+      slots |= 1U << slot;
+    }
+  }
+  return slots;
 }
 
 SlotMask OneCallSource::FindUnservedSlots(std::uint32_t token_index) const {

@@ -42,6 +42,9 @@ class OneCallSource final : public Source {
                        std::vector<MachineId>& pinned_hosts) const;
   // True if the host may serve the slots later in this call.
   [[nodiscard]] bool IsTemporary(const UnavailableSlots& answer) const;
+  // Returns the slots for which the job's own model has a replica, whether that serves or not.
+  [[nodiscard]] SlotMask FindSlotsOfOwnModel(std::uint32_t token_index,
+                                             const FailedHosts& failed) const;
   // Returns the slots whose hosts are all dead or seem to have no worker.
   [[nodiscard]] SlotMask FindUnservedSlots(std::uint32_t token_index) const;
 

@@ -94,6 +94,12 @@ std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
   return host_sets;
 }
 
+MachineSet FindLateWorkers(const ClusterStatus& status) {
+  MachineSet workers;
+  for (const JobStatus& job : status.jobs) workers = workers | job.late_workers;
+  return workers;
+}
+
 std::set<int> FindUnservedExperts(const ClusterConfig& config, const ClusterStatus& status) {
   std::set<int> experts;
   const auto output = std::inserter(experts, experts.end());

@@ -19,7 +19,11 @@ namespace hulmesh {
 // two-call job, and the members whose worker serves, unless only two-call jobs use the cluster.
 [[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status);
 
-// Returns the experts that one of those sets or of ClusterStatus::model_groups needs, and lacks.
+// Returns the workers for which stuck steps wait. They may never answer.
+[[nodiscard]] MachineSet FindLateWorkers(const ClusterStatus& status);
+
+// Returns the experts that one of ListExpertHostSets or of ClusterStatus::model_groups needs, and
+// lacks.
 [[nodiscard]] std::set<int> FindUnservedExperts(const ClusterConfig& config,
                                                 const ClusterStatus& status);
 

@@ -20,9 +20,7 @@ std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterSt
   std::vector<MachineSet> host_sets = ListExpertHostSets(status);
   for (const HostGroup& model : status.model_groups) host_sets.push_back(model.serving_hosts);
   host_sets.push_back(status.members);  // For the workers and ranks that have not connected yet.
-  // A worker for which a stuck step waits may never answer.
-  MachineSet late_workers;
-  for (const JobStatus& job : status.jobs) late_workers = late_workers | job.late_workers;
+  const MachineSet late_workers = FindLateWorkers(status);
   std::set<int> experts;
   for (const MachineSet& hosts : host_sets) {
     std::ranges::copy(
