@@ -14,7 +14,9 @@ while `status` showed no problem and counted some of those steps as completed. T
 | **The rank asks the hosts of its unfinished tokens** | It already keeps them for retries. The answers name the late worker |
 
 The call fails once all have answered and the rank's own view lists the late workers as unavailable, so that its next step avoids them. That takes at most a tenth of the timeout, or 1 s, which is within the client's margin.
-It costs two unicasts for each rank and awaited host, only for a call that is stuck or has expired. That was not measured on a large cluster.
+That was not enough: the client learns of the failure from its first rank, and another rank's view can be later. A test with two ranks then timed out twice. A source now also resends every token that waits for a worker
+that becomes blocked, without the budget of hedges.
+The inquiry costs two unicasts for each rank and awaited host, only for a call that is stuck or has expired. That was not measured on a large cluster.
 
 ## Counting
 

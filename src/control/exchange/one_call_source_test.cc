@@ -307,6 +307,20 @@ TEST_F(OneCallSourceTest, HostWithTheRequestsOfTwoAttemptsAnswersAThirdOnce) {
   ExpectResult({0, 41});
 }
 
+TEST_F(OneCallSourceTest, SendsAllTokensOfABlockedWorkerToItsReplicaWhateverTheirNumber) {
+  constexpr int kTokenCount = 1000;
+  StartWorkers({3, 4});
+  std::vector<ExpertId> expert_ids;
+  for (int token = 0; token < kTokenCount; ++token) expert_ids.insert(expert_ids.end(), {1, -1});
+  GetExchange(0).SetHosts({.avoided_hosts = MakeRanges(4).ToSet()});
+  StartCall(0, MakeSubmit(expert_ids));
+  ASSERT_THAT(machines[4].requests, IsEmpty());
+  GetExchange(0).SetHosts({MakeRanges(3).ToSet(), MakeRanges(3).ToSet()});
+  RunUntilIdle();
+  AnswerRequests({4});
+  EXPECT_THAT(machines[0].results[0], SizeIs(kTokenCount));
+}
+
 TEST_F(AttemptTest, UnansweredLoserBlocksNeitherAnEpochNorAPlacement) {
   StartSecondAttempt();
   PrepareReplica();

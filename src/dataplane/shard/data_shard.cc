@@ -23,7 +23,12 @@ void DataShard::Apply(shard_command::InstallSnapshot command) {
   if (snapshot.is_serving && context_.earlier_open_token_count > 0) CloseAbandonedRelays();
   expert_host_.HandleSnapshotChanged(previous == nullptr ? snapshot.worker : previous->worker);
   for (const auto& [number, step] : two_call_steps_.steps) step->HandleSnapshotChanged();
-  if (previous == nullptr || previous->links == snapshot.links) return;
+  if (previous == nullptr) return;
+  if (previous->hosts->busy_hosts != snapshot.hosts->busy_hosts) {
+    for (const auto& [call, source] : active_sources_.GetSources())
+      source->HandleBusyHostsChanged();
+  }
+  if (previous->links == snapshot.links) return;
   for (const auto& [call, source] : active_sources_.GetSources()) source->HandleLinksChanged();
 }
 

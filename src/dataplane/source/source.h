@@ -29,6 +29,8 @@ class Source {
   virtual void HandleBarrier() {}
   virtual void HandleSnapshotChanged() {}
   void HandleLinksChanged();
+  // Sends the tokens that wait for a busy worker to other replicas.
+  void HandleBusyHostsChanged();
   void HandleAllRows();
   // Reports the first failure. The source then ends.
   void Fail(decltype(shard_event::SourceFailed::cause) cause);
@@ -152,7 +154,9 @@ class Source {
   [[nodiscard]] bool IsAwaitingRows() const;
   // Returns the tokens whose latest attempt precedes `epoch` and may have lost a record.
   [[nodiscard]] std::vector<std::uint32_t> ListLostTokens(Epoch epoch) const;
-  // True if the route has an unresponsive link, or a worker that it needs is unresponsive.
+  // True if a one-call token with this route needs the worker of one of `machines`.
+  [[nodiscard]] bool NeedsWorker(const TokenRoute& route, const MachineSet& machines) const;
+  // True if the route has an unresponsive link, or a worker that it needs is unresponsive or busy.
   [[nodiscard]] bool IsBlocked(const TokenRoute& route) const;
   [[nodiscard]] bool ReachesSuspect(const TokenRoute& route) const;
   void FlushClientOutput(ByteView row = {});

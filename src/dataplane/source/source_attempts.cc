@@ -135,15 +135,18 @@ std::vector<std::uint32_t> Source::ListLostTokens(Epoch epoch) const {
   });
 }
 
+bool Source::NeedsWorker(const TokenRoute& route, const MachineSet& machines) const {
+  if (machines.IsEmpty() || tag_.is_two_call != 0) return false;
+  std::vector<MachineId> hosts(context_.config.top_k, kNoMachine);
+  FindSlotHosts(context_.config.topology, context_.machine, route.nodes, hosts.data());
+  return std::ranges::any_of(hosts, [&](MachineId host) { return machines.Contains(host); });
+}
+
 bool Source::IsBlocked(const TokenRoute& route) const {
   const LinkSnapshot& links = *context_.snapshot->links;
-  if (!links.unresponsive_workers.IsEmpty() && tag_.is_two_call == 0) {
-    std::vector<MachineId> hosts(context_.config.top_k, kNoMachine);
-    FindSlotHosts(context_.config.topology, context_.machine, route.nodes, hosts.data());
-    if (std::ranges::any_of(
-            hosts, [&](MachineId host) { return links.unresponsive_workers.Contains(host); }))
-      return true;
-  }
+  if (NeedsWorker(route, links.unresponsive_workers) ||
+      NeedsWorker(route, context_.snapshot->hosts->busy_hosts))
+    return true;
   return !links.unresponsive_links.empty() &&
          HasTreeLink(context_.config.topology, context_.machine, route,
                      [&](LinkId link) { return links.IsUnresponsive(link); });
@@ -155,6 +158,20 @@ bool Source::ReachesSuspect(const TokenRoute& route) const {
   return !suspects.IsEmpty() && HasTreeLink(topology, context_.machine, route, [&](LinkId link) {
     return suspects.Contains(topology.GetEndpoint(link).machine);
   });
+}
+
+// A worker becomes busy only after a timeout or a second of silence, so this needs no budget.
+void Source::HandleBusyHostsChanged() {
+  const MachineSet& hosts = context_.snapshot->hosts->busy_hosts;
+  if (!IsRunning() || hosts.IsEmpty()) return;
+  const auto is_blocked = [&](const Attempt& attempt) { return NeedsWorker(attempt.route, hosts); };
+  TokenRoute route;
+  for (const std::uint32_t token_index : attempts_.ListTokens(is_blocked)) {
+    if (!IsRunning()) return;
+    RouteHedge(token_index, route);
+    if (route.refused_slots == 0 && !NeedsWorker(route, hosts))
+      HandleRoutedToken(token_index, route);
+  }
 }
 
 void Source::HandleLinksChanged() {
