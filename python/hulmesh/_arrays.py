@@ -1,5 +1,7 @@
 """Conversions between NumPy arrays, PyTorch tensors and the buffers of the native client."""
 
+import functools
+import operator
 import sys
 from typing import Any, TypeAlias
 
@@ -49,15 +51,57 @@ def reject_tangent(tensor: Array) -> None:
         )
 
 
+@functools.cache
+def _get_plain_key_mask() -> int:
+    """Returns the dispatch keys of a dense CPU tensor. Any other kind has a further key."""
+    torch = sys.modules["torch"]
+    names = ("CPU", "ADInplaceOrView", "AutogradCPU", "AutocastCPU")
+    key_sets = (torch._C.DispatchKeySet(getattr(torch._C.DispatchKey, each)) for each in names)
+    return functools.reduce(operator.or_, (each.raw_repr() for each in key_sets))
+
+
+def _is_plain(tensor: Array) -> bool:
+    """Returns whether the values of `tensor` are those in its memory on the host."""
+    return not sys.modules["torch"]._C._dispatch_keys(tensor).raw_repr() & ~_get_plain_key_mask()
+
+
+def _has_memory(tensor: Array) -> bool:
+    """A storage can be resized below its tensors, as FSDP does to free it."""
+    if (span := tensor.numel()) == 0:
+        return True
+    if not tensor.is_contiguous():
+        span = 1 + sum((n - 1) * s for n, s in zip(tensor.shape, tensor.stride(), strict=True))
+    return (tensor.storage_offset() + span) * tensor.itemsize <= tensor.untyped_storage().nbytes()
+
+
+def resolve_tensor(tensor: Array, name: str) -> Array:
+    """Returns `tensor`, or a differentiable copy, with its values in its memory on the host.
+
+    A copy resolves lazy negations and zeros, and wrappers of one tensor. Raises for other kinds.
+    """
+    if not tensor.is_cpu:
+        raise InvalidArgument(f"{name} is on device {tensor.device}; expected cpu")
+    is_plain = _is_plain(tensor)
+    if (is_plain or tensor.is_neg() or tensor.is_conj()) and not _has_memory(tensor):
+        raise InvalidArgument(f"the storage of {name} is smaller than shape {list(tensor.shape)}")
+    if is_plain:
+        return tensor
+    if _is_plain(copy := tensor.clone()):
+        return copy
+    keys = sys.modules["torch"]._C._dispatch_keys(tensor)
+    raise InvalidArgument(
+        f"{name} is a {type(tensor).__name__} with {keys}; expected a dense tensor with values, "
+        "outside of torch.func transforms and is_grads_batched"
+    )
+
+
 def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
     """Returns `value` without a copy. BF16 becomes uint16 bits and FP8 e4m3fn uint8 bits."""
     if is_tensor(value):
         import torch
 
-        if not value.is_cpu:
-            raise InvalidArgument(f"{name} is on device {value.device}; expected cpu")
-        reject_tangent(value)
-        tensor = value.detach()
+        reject_tangent(value := resolve_tensor(value, name))
+        tensor = resolve_tensor(value.detach(), name)  # A torch.func transform wraps the result.
         if tensor.dtype == torch.bfloat16:
             return tensor.view(torch.int16).numpy().view(np.uint16)
         if tensor.dtype == torch.float8_e4m3fn:
@@ -113,10 +157,11 @@ def _borrow_tensor(tensor: Array, dtype: Any, shape: tuple[int, int]) -> Any:
     """
     if (
         type(tensor) is sys.modules["torch"].Tensor
+        and _is_plain(tensor)
         and tensor.dtype is dtype
         and tensor.shape == shape
-        and tensor.is_cpu
         and tensor.is_contiguous()
+        and _has_memory(tensor)
     ):
         reject_tangent(tensor)
         return tensor, tensor.data_ptr(), tensor.nbytes
@@ -153,7 +198,7 @@ def convert_bf16_rows(
 
 def _convert_floats(value: Array, name: str) -> NDArray[np.float32]:
     if is_tensor(value) and value.is_floating_point():
-        value = value.float()
+        value = resolve_tensor(value, name).float()
     elif isinstance(value, np.ndarray) and value.dtype.type.__name__ in _EXTENSION_BIT_DTYPES:
         value = value.astype(np.float32)
     array = convert_to_numpy(value, name)
@@ -195,6 +240,8 @@ def _view_bytes(array: Array, name: str, type_name: str) -> NDArray[np.uint8]:
 
 def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, Any]:
     """The scales' size and shape select the dtype."""
+    values = resolve_tensor(values, "x values") if is_tensor(values) else values
+    scales = resolve_tensor(scales, "x scales") if is_tensor(scales) else scales
     dtype, byte_count, scale_count = "fp8", hidden_size, count_scales(hidden_size)
     # FP8 also takes its scales in a float type of one byte. For one block, MXFP8 has its shape.
     has_fp8_shape = (*np.shape(values)[1:], *np.shape(scales)[1:]) == (byte_count, scale_count)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import operator
 import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -11,10 +12,12 @@ import torch
 
 from hulmesh import _gradients
 from hulmesh._arguments import Batches
-from hulmesh._arrays import Array
+from hulmesh._arrays import Array, convert_to_numpy, resolve_tensor
 from hulmesh._gradients import Tensors
 from hulmesh._job import Job
+from hulmesh._retries import call_with_retries
 from hulmesh._row_keys import make_row_keys
+from hulmesh._subnormal_terms import restore_flushed_terms
 from hulmesh._torch_support import needs_gradient
 from hulmesh.errors import Error, RankLost
 from hulmesh.experts import BatchedExpertFunction
@@ -39,8 +42,11 @@ def make_empty_batch(client: Job) -> tuple[torch.Tensor, ...]:
 def _list_inputs(client: Job, batches: Batches) -> list[list[Any]]:
     """Returns the rows, ids and weights of all ranks of `client` as tensors. Rows may be pairs."""
     empty_batch = make_empty_batch(client)
+    batches = {operator.index(rank): batch for rank, batch in batches.items()}
     x, ids, weights = zip(*(batches.get(rank, empty_batch) for rank in client.ranks), strict=True)
-    id_copies = [torch.from_numpy(np.asarray(each).astype(np.int64)) for each in ids]
+    id_copies = [
+        torch.from_numpy(convert_to_numpy(each, "topk_idx").astype(np.int64)) for each in ids
+    ]
     return [list(x), id_copies, list(weights)]
 
 
@@ -67,7 +73,7 @@ class ClientRoute:
         self._handle: DispatchHandle | None = None
 
     def dispatch_rows(self, rows: Tensors) -> Tensors:
-        self._client._prepare_training()
+        call_with_retries(self._client._prepare_training, self._client._timeout)
         batches = {
             rank: (x, ids, torch.zeros_like(ids, dtype=torch.float32))
             for rank, x, ids in zip(self.ranks, rows, self._ids, strict=True)
@@ -145,6 +151,12 @@ class TwoCallRecorder:
             shape = (ids[0].numel() // client.settings.top_k, client.settings.top_k)
             weights[0] = torch.zeros(shape, device="cpu", requires_grad=True)
         rows = [received[rank].x for rank in client.ranks]
+        if not any(isinstance(each, tuple | list) for each in x):
+            # A rank without tokens that receives none gets the cluster's default dtype.
+            empty = make_empty_batch(client)[0]
+            rows = [
+                empty if isinstance(each, tuple) and not len(each[0]) else each for each in rows
+            ]
         received_weights = [received[rank].topk_weights for rank in client.ranks]
         if any(isinstance(each, tuple) for each in rows):
             inputs = _flatten_pairs(x) + weights
@@ -200,7 +212,10 @@ def prepare_combine(
         reason = "its dispatch had no tensors, or ran without gradients"
         return functools.partial(record_missing_gradient, list(terms.values()), reason)
     # A call is recorded when its result is read, and the caller may change its terms earlier.
-    copies = {rank: rows.clone() if torch.is_tensor(rows) else rows for rank, rows in terms.items()}
+    copies = {
+        rank: resolve_tensor(rows, f"rank {rank}: terms").clone() if torch.is_tensor(rows) else rows
+        for rank, rows in terms.items()
+    }
     return functools.partial(recorder.record_combine, copies)
 
 
@@ -222,5 +237,9 @@ def run_experts(
     outputs = function(layer, distinct_experts.tolist(), row_counts.tolist(), inputs)
     if parts[0].requires_grad and not getattr(outputs, "requires_grad", False):
         raise Error("the output of the expert function is not a differentiable tensor")
-    terms = torch.as_tensor(outputs, device=rows.device).index_select(0, order.argsort()).float()
-    return terms.mul_(received.topk_weights[rows, slots, None]).bfloat16()
+    outputs = torch.as_tensor(outputs, device=rows.device).index_select(0, order.argsort())
+    weights = received.topk_weights[rows, slots, None]
+    terms = outputs.float().mul_(weights).bfloat16()
+    if terms.is_cpu:
+        restore_flushed_terms(*(convert_to_numpy(t, "terms") for t in (terms, outputs, weights)))
+    return terms

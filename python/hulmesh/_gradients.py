@@ -51,7 +51,7 @@ class _RecordedCall(torch.autograd.Function):
         if torch.is_grad_enabled():
             raise Error("a Hulmesh call has no second derivative, so create_graph must be False")
         _ = context.saved_tensors
-        results = context.run_backward(list(gradients))
+        results = context.run_backward([each.to_dense() for each in gradients])
         pairs = zip(results, context.needs_input_grad[2:], strict=True)
         return None, None, *(result if is_needed else None for result, is_needed in pairs)
 

@@ -43,6 +43,7 @@ class Job(Protocol):
     ranks: list[int]
     settings: _native.ClusterSettings
     _world: set[int]
+    _timeout: float
     _native: "_native.Client"
     _backward_state: BackwardState
     _iteration_state: IterationState

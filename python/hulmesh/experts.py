@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from hulmesh import _native
-from hulmesh._arrays import Array, Rows, borrow_bf16_rows, is_tensor, unpack_rows
+from hulmesh._arrays import Array, Rows, borrow_bf16_rows, is_tensor, resolve_tensor, unpack_rows
 from hulmesh._devices import Device, copy_to_device, copy_to_host
 from hulmesh.errors import InvalidArgument
 
@@ -79,6 +79,8 @@ class Worker:
 
         def compute_output(argument: Any, part: Rows) -> Array:
             output = self._call_function(layer, argument, part)
+            if is_tensor(output):
+                output = resolve_tensor(output, "the output of the expert function")
             shape = (part[0] if isinstance(part, tuple) else part).shape
             if not is_tensor(output) or output.dtype != torch.bfloat16 or output.shape != shape:
                 raise InvalidArgument(

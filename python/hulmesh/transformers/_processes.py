@@ -2,14 +2,14 @@
 
 import contextlib
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 
 from hulmesh._cluster_directory import read_status
 from hulmesh._placement import list_rank_experts, read_slot_arrays
+from hulmesh._retries import call_with_retries
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
     ClientRejected,
@@ -21,8 +21,6 @@ from hulmesh.errors import (
     Unavailable,
 )
 from hulmesh.steps import PendingStep
-
-_Result = TypeVar("_Result")
 
 _WORKER_POLL_SECONDS = 0.05
 _RETURN_POLL_SECONDS = 0.25
@@ -47,18 +45,6 @@ def connect_with_retries(
 ) -> Client:
     """Calls `connect`, and repeats it for `timeout` seconds while the machines are absent."""
     return call_with_retries(lambda: connect(state_dir, ranks, timeout=timeout, **options), timeout)
-
-
-def call_with_retries(function: Callable[[], _Result], timeout: float) -> _Result:
-    """Repeats `function` for `timeout` seconds while it raises `Unavailable`."""
-    deadline = time.monotonic() + timeout
-    while True:
-        try:
-            return function()
-        except Unavailable as error:
-            if isinstance(error, ClientRejected) or time.monotonic() > deadline:
-                raise
-        time.sleep(_RETURN_POLL_SECONDS)
 
 
 def read_rank_experts(client: Client, rank: int, timeout: float) -> list[list[int]]:
