@@ -101,8 +101,12 @@ def test_save_pretrained_raises_where_it_would_lose_experts(tmp_path):
     with pytest.raises(hulmesh.InvalidArgument, match="has the checkpoint"):
         model.save_pretrained(source_directory, state_dict=state)
     assert (source_directory / "model.safetensors").read_bytes() == expected
+    with pytest.raises(hulmesh.InvalidArgument, match="has the checkpoint"):
+        model.base_model.save_pretrained(source_directory)
+    with pytest.raises(hulmesh.InvalidArgument, match="no experts of other processes"):
+        model.save_pretrained(output_directory)
     assert not output_directory.exists()
-    model.save_pretrained(output_directory)
+    model.save_pretrained(output_directory, state_dict=state)
     assert (output_directory / "model.safetensors").exists()
 
 

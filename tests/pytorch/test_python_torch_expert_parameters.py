@@ -52,6 +52,7 @@ def check_wrappers(rank):
         model = parallelize(create_model())
         with model.expert_parallelism:
             wrapper = wrap_module(LossModule(model).train())
+            model.expert_parallelism.begin_training(average_gradients=False)
             with run_next_iteration(model):
                 wrapper(make_prompt(rank)).backward()
             assert_expert_gradients_are_plain(model, plain)
@@ -100,7 +101,7 @@ def check_fsdp_after_drain(rank, checkpoint, ignores_modules):
             parallelism.client.apply_placement([[*range(8), *[-1] * 8]])
             wait_until(lambda: not parallelism.get_expert_parameters())
         torch.distributed.barrier()
-        parallelism.begin_training(requires_grad=True)
+        parallelism.begin_training(requires_grad=True, average_gradients=False)
         with run_next_iteration(model):
             run_training_pass(wrapper, rank)
         plain = create_model()

@@ -432,6 +432,7 @@ def run_ddp_rank(rank, state_dir):
     wrapper, committed = torch.nn.parallel.DistributedDataParallel(model, bucket_cap_mb=0.01), []
     shared = [each for name, each in model.named_parameters() if ".local_experts." not in name]
     with model.expert_parallelism as parallelism:
+        parallelism.begin_training(average_gradients=False)
         for index, location in enumerate([None, "caller", None, "second_layer", "backward", None]):
             model.zero_grad()
             with contextlib.suppress(MemoryError, hulmesh.IterationFailed):

@@ -17,10 +17,13 @@ from hulmesh._arrays import reject_tangent
 from hulmesh._gradients import record_missing_gradient
 from hulmesh._iterations import INDEX_LIMIT, Iteration
 from hulmesh._placement import describe_replicas, list_rank_experts, read_slot_arrays
+from hulmesh._retries import call_with_retries
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client, is_failure
 from hulmesh.errors import Error, InvalidArgument
+from hulmesh.transformers._callers import find_trainer_step
 from hulmesh.transformers._exit_status import is_interpreter_failing, is_process_failing
+from hulmesh.transformers._expert_gradients import ExpertGradients
 from hulmesh.transformers._group_steps import append_hint, compare_values
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
@@ -36,7 +39,6 @@ from hulmesh.transformers._weights import find_experts_modules
 from hulmesh.transformers._wrappers import (
     check_adapters,
     check_original_parameters,
-    find_trainer_step,
     mark_merged_adapters,
 )
 
@@ -57,6 +59,7 @@ class ExpertParallelism:
     """
 
     _state: ServingState | TrainingState
+    _gradients: ExpertGradients
 
     def __init__(self, model: Any, experts: LocalExperts, lockstep: bool, timeout: float) -> None:
         self.model = model
@@ -131,12 +134,19 @@ class ExpertParallelism:
                 )
         return self._state.update_experts(index)
 
-    def begin_training(self, requires_grad: bool | None = None) -> None:
+    def begin_training(
+        self, requires_grad: bool | None = None, *, average_gradients: bool | None = None
+    ) -> None:
         """Collective and irreversible. Fixes the placement, and makes the handles parameters.
 
         The first pass in training mode with gradients calls this. Afterwards, every pass is
         collective. `requires_grad` sets the flag of all experts, and is required after a move.
+
+        The experts' gradients are sums over the processes, or means with `average_gradients`. It is
+        required with DistributedDataParallel or FSDP, which average the others, except in Trainer.
         """
+        if average_gradients is not None:
+            self._gradients.averages = bool(average_gradients)
         self._has_failed_transition = False
         self._begin_training(requires_grad)
         if requires_grad is not None:
@@ -147,7 +157,8 @@ class ExpertParallelism:
     def run_iteration(self, index: int) -> Iterator[None]:
         """Collective. Begins training, and runs a block that succeeds on all processes or on none.
 
-        Raises as `Client.run_iteration` does. The next iteration recovers from any exception.
+        Raises as `Client.run_iteration` does. The next iteration recovers from any exception. The
+        entry waits for lost processes, and raises Unavailable after the timeout of `parallelize`.
         """
         with self._begin_training(None).run_iteration(index):
             try:
@@ -263,7 +274,7 @@ class ExpertParallelism:
                 # The cluster rejects such a client for good if it misses a placement change.
                 pin = self._connect_rank(fixed_placement=True)
                 undo.callback(pin.close, wait=False)
-                slot_arrays = read_slot_arrays(client)
+                slot_arrays = call_with_retries(lambda: read_slot_arrays(client), self._timeout)
                 if replica_error := describe_replicas(slot_arrays):
                     raise Error(replica_error)
                 own_experts = list_rank_experts(slot_arrays, self._rank)
@@ -281,7 +292,10 @@ class ExpertParallelism:
             for optimizer in find_parameter_optimizers(parameters):
                 guard_steps(optimizer, experts.get_parameters, "begin_training() after a move")
         experts.fix_placement(own_experts)
-        return TrainingState(client, experts, self._size > 1, self._has_failed_transition)
+        self._cleanup.callback(self._gradients.decisions.disable)
+        return TrainingState(
+            client, experts, self._gradients, self._size > 1, self._has_failed_transition
+        )
 
     def _may_have_trained_experts(self) -> bool:
         """Also in another process."""
@@ -349,7 +363,8 @@ class ExpertParallelism:
         if isinstance(self._state, ServingState):
             self._placement_error = "the cluster has --rebalance-slots; training needs one without"
             if not self._has_rebalancer:
-                self._placement_error = describe_replicas(read_slot_arrays(self.client))
+                slots = call_with_retries(lambda: read_slot_arrays(self.client), self._timeout)
+                self._placement_error = describe_replicas(slots)
             if self._placement_error is not None:
                 return
         try:

@@ -5,19 +5,33 @@ The experts run on the caller's thread, so no pass can overlap an update of thei
 
 import contextlib
 import enum
+import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import torch
+from torch.utils.checkpoint import CheckpointError
 
 from hulmesh._client_gradients import make_empty_batch
 from hulmesh._iterations import Iteration
+from hulmesh._retries import RETRY_DELAY_SECONDS
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
-from hulmesh.errors import Error, InvalidArgument, StepFailed
+from hulmesh.errors import (
+    Error,
+    FailureReason,
+    InvalidArgument,
+    IterationFailed,
+    OutcomeUnknown,
+    RankLost,
+    StepFailed,
+    Unavailable,
+)
 from hulmesh.steps import PendingStep
+from hulmesh.transformers._expert_gradients import ExpertGradients
 from hulmesh.transformers._group_steps import (
     append_hint,
+    has_reason,
     make_label,
     reduce_maximum,
     submit_layer,
@@ -57,11 +71,17 @@ class TrainingState:
     """`client` belongs to the job of all processes."""
 
     def __init__(
-        self, client: Client, experts: LocalExperts, has_peers: bool, has_failed: bool
+        self,
+        client: Client,
+        experts: LocalExperts,
+        gradients: ExpertGradients,
+        has_peers: bool,
+        has_failed: bool,
     ) -> None:
         self.client = client
         self.has_trained_experts = False  # In any process.
         self._experts = experts
+        self._gradients = gradients
         self._layer_count = len(experts.modules)
         self._has_peers = has_peers
         self._has_failed = has_failed  # The processes may be at different batches.
@@ -122,11 +142,15 @@ class TrainingState:
             raise Error(f"run_iteration({index}) is within another iteration")
         iteration = self.client.run_iteration(index)
         self._has_failed, self._failed_index = True, index
-        with iteration:
+        with contextlib.ExitStack() as scope:
+            self._enter_iteration(scope, iteration, index)
             self._has_failed, self._is_in_iteration = False, True
             try:
                 yield
                 self._check_pairing()
+            except CheckpointError as error:
+                self._check_recomputation(error)
+                raise
             finally:
                 self._has_failed, self._is_in_iteration = True, False
         self._has_failed, self._failed_index = False, None
@@ -142,6 +166,35 @@ class TrainingState:
         except BaseException as error:
             self.abort_pass(error)
             raise
+
+    def _enter_iteration(self, scope: contextlib.ExitStack, iteration: Any, index: int) -> None:
+        """Repeats an entry that fails at once, as it does while a rank is lost. A caller that skips
+        failed batches would otherwise skip all of them."""
+        deadline = time.monotonic() + self.client._timeout
+        while True:
+            try:
+                return scope.enter_context(iteration)
+            except IterationFailed as failure:
+                cause = failure.__cause__
+                has_waited = isinstance(cause, OutcomeUnknown) or has_reason(
+                    cause, FailureReason.TIMEOUT
+                )
+                if has_waited or failure.next_index > index:
+                    raise
+                if time.monotonic() >= deadline:
+                    raise Unavailable(
+                        f"not all processes have begun iteration {index} within timeout="
+                        f"{self.client._timeout}: {cause}; if one has ended, restart "
+                        "all from a saved state"
+                    ) from failure
+            time.sleep(RETRY_DELAY_SECONDS)
+
+    def _check_recomputation(self, error: CheckpointError) -> None:
+        """A layer that is recomputed without a lost rank's tokens has tensors of other shapes."""
+        self.client._backward_state.discard_open_step()
+        self.client.synchronize()
+        if lost_ranks := self.client._native.get_iteration_lost_ranks():
+            raise RankLost(f"ranks {lost_ranks} were lost during the backward pass") from error
 
     def _skip_failed_iteration(self, timeout: float | None) -> None:
         """Enters it again, which pairs the processes if all have stopped there."""
@@ -179,7 +232,9 @@ class TrainingState:
                 "skips one would pair with other batches; run each batch within "
                 "`with model.expert_parallelism.run_iteration(index)`"
             )
-        self.has_trained_experts |= bool(result.has_trainable_experts)
+        if result.has_trainable_experts:
+            self._gradients.prepare_pass()
+            self.has_trained_experts = True
         self._first_recorded_layer = len(layers) - result.recorded_layer_count
 
     def _take_empty_passes(self, activity: _Activity, timeout: float | None) -> None:

@@ -6,12 +6,9 @@ them would be ignored.
 """
 
 import copy
-import functools
-import inspect
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Mapping
-from pathlib import Path
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -19,10 +16,9 @@ from torch._dynamo.eval_frame import skip_code
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from hulmesh.errors import InvalidArgument
-from hulmesh.transformers._expert_handles import ExpertHandle
+from hulmesh.transformers._expert_gradients import record_averaging_group
 from hulmesh.transformers._expert_modules import find_expert_ids
 from hulmesh.transformers._stale_optimizers import list_parameter_ids
-from hulmesh.transformers._weights import find_experts_modules
 
 
 def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> None:
@@ -41,6 +37,7 @@ def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> N
             "gradients are already sums over all processes"
         )
     wrapper._module_parameters = parameters
+    record_averaging_group(parameters, wrapper.process_group)
 
 
 # The compiler fails on the hook's frame if `wrapper` is one of its own, unfinished modules. Unlike
@@ -71,134 +68,6 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
 
 
 register_optimizer_step_pre_hook(_reject_synchronizing_optimizer)
-
-
-def _check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
-    """A hook of `load_state_dict`, which with `strict=False` ignores the keys that this rejects."""
-    prefixes = tuple(prefix + (name and f"{name}.") for name in find_experts_modules(module))
-    known_keys = {name for name, _ in module.named_buffers(prefix.removesuffix("."))}
-    for key in state_dict:
-        if (
-            key.startswith(prefixes)
-            and ".local_experts." not in f".{key}"
-            and key not in known_keys
-        ):
-            raise InvalidArgument(
-                f"{key} cannot be loaded, since the experts are spread over the processes; load "
-                "it, and merge an adapter, before parallelize"
-            )
-    for name, experts_module in find_experts_modules(module).items():
-        _check_expert_keys(experts_module, state_dict, prefix + (name and f"{name}."))
-
-
-def _is_called_by_trainer() -> bool:
-    """Unlike other callers, Transformers' Trainer takes the state of rank 0 for the whole model."""
-    frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_globals.get("__name__") == "transformers.trainer" for frame, _ in frames)
-
-
-def find_trainer_step() -> int | None:
-    """Returns the count of optimizer steps of the Trainer that is the caller, if there is one."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        is_trainer = frame.f_globals.get("__name__") == "transformers.trainer"
-        if is_trainer and hasattr(trainer := frame.f_locals.get("self"), "state"):
-            return trainer.state.global_step
-    return None
-
-
-def _check_expert_keys(module: Any, state_dict: Mapping[str, Any], prefix: str) -> None:
-    """Raises if Trainer loads another process's experts in place of trainable local ones."""
-    parameters = dict(module.local_experts.named_parameters(f"{prefix}local_experts"))
-    keys = {key for key in state_dict if key.startswith(f"{prefix}local_experts.")}
-    other_keys = keys - parameters.keys()
-    missing_keys = {key for key, each in parameters.items() if each.requires_grad} - keys
-    if other_keys and missing_keys and _is_called_by_trainer():
-        raise InvalidArgument(
-            f"the state has {min(other_keys)}, but not {min(missing_keys)} of this process; load "
-            "the state that this rank has saved with the same placement"
-        )
-
-
-def _has_removed_experts(model: Any, state_dict: Mapping[str, Any] | None) -> bool:
-    """A caller that has removed the experts of `model` from `state_dict` saves them itself."""
-    if state_dict is None or any(".local_experts." in key for key in state_dict):
-        return False
-    return any(len(module.local_experts) > 0 for module in find_experts_modules(model).values())
-
-
-def guard_saving(
-    model: Any, source_directories: Iterable[Path], omits_trained_experts: Callable[[], bool]
-) -> None:
-    """Makes `model.save_pretrained`, which writes no other process's experts, raise if that would
-    lose them."""
-    save_model = model.save_pretrained
-    protected_paths = {each.resolve() for each in source_directories if each.is_dir()}
-
-    @functools.wraps(save_model)
-    def check_and_save_model(*arguments: Any, **options: Any) -> Any:
-        if getattr(model, "_hf_peft_config_loaded", False):  # It writes only the adapter.
-            return save_model(*arguments, **options)
-        call = inspect.signature(save_model).bind(*arguments, **options)
-        directory, state_dict = call.arguments["save_directory"], call.arguments.get("state_dict")
-        if Path(directory).resolve() in protected_paths:
-            raise InvalidArgument(
-                f"save_directory={directory} has the checkpoint of this parallelized model, whose "
-                "experts save_pretrained would delete"
-            )
-        if (
-            _is_called_by_trainer()
-            and not _has_removed_experts(model, state_dict)
-            and omits_trained_experts()
-        ):
-            raise InvalidArgument(
-                "Trainer would omit the other processes' trainable experts; give it "
-                "save_strategy='no', and save get_expert_parameters() in each process"
-            )
-        entries = (model.state_dict() if state_dict is None else state_dict).items()
-        call.arguments["state_dict"] = {
-            key: each.copy_values() if isinstance(each, ExpertHandle) else each
-            for key, each in entries
-        }
-        return save_model(*call.args, **call.kwargs)
-
-    model.save_pretrained = check_and_save_model
-
-
-def _is_strict_load() -> bool:
-    """PyTorch passes `strict=True` to every hook, and reports missing keys after the last."""
-    code = torch.nn.Module.load_state_dict.__code__
-    frames = traceback.walk_stack(sys._getframe())
-    return next((frame.f_locals["strict"] for frame, _ in frames if frame.f_code is code), False)
-
-
-def guard_loading(model: Any, update_experts: Callable[[], Any]) -> None:
-    """Makes `load_state_dict` of `model`, or of a wrapper, an update if it is given experts."""
-
-    def load_experts(
-        module: Any, state_dict: dict[str, Any], prefix: str, metadata: dict[str, Any], *_: object
-    ) -> None:
-        if not any(key.startswith(prefix) and ".local_experts." in key for key in state_dict):
-            return
-        is_strict = _is_strict_load()
-        with update_experts():
-            for key, handle in module.named_parameters(prefix.removesuffix(".")):
-                value = state_dict.get(key)
-                if isinstance(handle, ExpertHandle) and value is None and is_strict:
-                    raise InvalidArgument(
-                        f"the state lacks {key} of this process; load the state that this rank "
-                        "has saved with the same placement"
-                    )
-                if not isinstance(handle, ExpertHandle) or not isinstance(value, torch.Tensor):
-                    continue
-                if metadata.get("assign_to_params_buffers") or value.shape != handle.shape:
-                    handle.data = value  # Rejects another shape or dtype.
-                else:
-                    handle.detach().copy_(value.detach())
-                state_dict[key] = handle  # PyTorch's copy of the dictionary. Its load is a no-op.
-
-    for module in (model, *find_experts_modules(model).values()):
-        module.register_load_state_dict_pre_hook(_check_state_dict)
-    model.register_load_state_dict_pre_hook(load_experts)
 
 
 def guard_conversion(model: Any, check_conversion: Callable[[Callable[[Any], Any]], None]) -> None:

@@ -13,6 +13,7 @@ from hulmesh._devices import resolve_device
 from hulmesh._model_cluster import check_settings
 from hulmesh.client import connect
 from hulmesh.errors import InvalidArgument
+from hulmesh.transformers._expert_gradients import ExpertGradients
 from hulmesh.transformers._expert_parallelism import ExpertParallelism
 from hulmesh.transformers._launch import (
     create_process_group,
@@ -24,6 +25,7 @@ from hulmesh.transformers._launch import (
 )
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import read_rank_experts
+from hulmesh.transformers._saving import guard_loading, guard_saving
 from hulmesh.transformers._stale_optimizers import find_parameter_optimizers, guard_steps
 from hulmesh.transformers._versions import open_versioned_weights
 from hulmesh.transformers._weights import (
@@ -36,12 +38,7 @@ from hulmesh.transformers._weights import (
     remove_expert_weights,
     restore_expert_weights,
 )
-from hulmesh.transformers._wrappers import (
-    check_adapters,
-    guard_conversion,
-    guard_loading,
-    guard_saving,
-)
+from hulmesh.transformers._wrappers import check_adapters, guard_conversion
 
 _IMPLEMENTATION_NAME = "hulmesh"
 # In seconds. A cluster that does not answer the first request for longer is probably stopped.
@@ -66,8 +63,9 @@ def _check_model(model: Any, modules: dict[str, Any]) -> None:
         raise InvalidArgument(f"{adapted_names[0]} has an adapter; merge it before parallelize")
 
 
-def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, size: int) -> None:
+def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, size: int) -> None:
     model, experts = parallelism.model, parallelism._experts
+    parallelism._gradients = ExpertGradients(model, experts.modules, group, size)
     for layer, module in enumerate(experts.modules):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
     guard_conversion(model, experts.check_conversion)
@@ -75,7 +73,8 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, size: int) -
     guard_saving(
         model,
         [Path(each) for each in (checkpoint, model.name_or_path) if each],
-        lambda: size > 1 and parallelism._may_have_trained_experts(),
+        size > 1,
+        parallelism._may_have_trained_experts,
     )
     model.set_experts_implementation(_IMPLEMENTATION_NAME)
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
@@ -194,5 +193,5 @@ def parallelize(
         model.to(dtype)
     for optimizer in stale_optimizers:
         guard_steps(optimizer, experts.get_parameters, "parallelize")
-    _install_hooks(parallelism, checkpoint, size)
+    _install_hooks(parallelism, checkpoint, group, size)
     return model

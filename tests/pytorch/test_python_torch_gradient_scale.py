@@ -1,0 +1,179 @@
+"""Averaging, clipping and loss scaling give several processes the plain model's gradients."""
+
+import os
+
+import pytest
+
+import hulmesh
+from torch_support import spawn_ranks, torch
+from transformers_support import (
+    assert_expert_gradients_are_plain,
+    create_model,
+    list_expert_parameters,
+    make_prompt,
+    run_backward,
+    run_model_ranks,
+    run_next_iteration,
+    run_training_pass,
+    start_model_cluster,
+    transformers,
+)
+
+clip_grad_norm_ = torch.nn.utils.clip_grad_norm_  # A name that is bound before training begins.
+
+
+def parallelize_model(**options):
+    from hulmesh.transformers import parallelize
+
+    return parallelize(create_model(), **options).train()
+
+
+def compute_mean_gradients():
+    plain = create_model().train()
+    for prompt in map(make_prompt, range(2)):
+        (plain(prompt, labels=prompt).loss / 2).backward()
+    return plain
+
+
+def assert_processes_agree(tensor):
+    tensors = [torch.empty_like(tensor) for _ in range(2)]
+    torch.distributed.all_gather(tensors, tensor.detach())
+    assert torch.equal(*tensors)
+
+
+def check_averaging(rank, model, plain):  # CN407
+    wrapper = torch.nn.parallel.DistributedDataParallel(model)
+    with (
+        pytest.raises(hulmesh.InvalidArgument, match="average_gradients"),
+        run_next_iteration(model),
+    ):
+        run_training_pass(wrapper, rank)
+    assert all(each.grad is None for each in model.parameters())
+    model.expert_parallelism.begin_training(average_gradients=True)
+    for _ in range(2):
+        model.zero_grad()
+        with run_next_iteration(model):
+            run_training_pass(wrapper, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+
+def check_clipping(rank, model, plain):  # CN406
+    experts = [each for each in list_expert_parameters(model) if each.grad is not None]
+    with pytest.raises(hulmesh.InvalidArgument, match="experts or none"):
+        clip_grad_norm_(experts[rank:], 0.01)
+    local_norm = clip_grad_norm_(model.parameters(), torch.inf)
+    with pytest.raises(hulmesh.InvalidArgument, match="total_norm differs"):
+        torch.nn.utils.clip_grads_with_norm_(model.parameters(), 0.01, local_norm.float() + rank)
+    assert_expert_gradients_are_plain(model, plain)
+    for norm_type, max_norm in ((2, 0.1), (torch.inf, 0.001)):
+        norm = clip_grad_norm_(model.parameters(), max_norm, norm_type)
+        gradients = torch.cat([each.grad.flatten().float() for each in plain.parameters()])
+        assert max_norm < norm == pytest.approx(gradients.norm(norm_type).item(), rel=0.01)
+        for each in plain.parameters():
+            each.grad *= max_norm / norm
+        assert_processes_agree(norm)
+        assert_processes_agree(model.lm_head.weight.grad)
+        assert_expert_gradients_are_plain(model, plain)
+
+
+def check_loss_scaling(rank, model):  # CN534
+    model.float()
+    for is_fused in (False, True):
+        optimizer = torch.optim.SGD(model.parameters(), lr=1, fused=is_fused)
+        scaler, original = torch.amp.GradScaler("cpu", 4.0), model.lm_head.weight.clone()
+        for has_overflow in (True, False):
+            scaler.scale(torch.ones(1))
+            for each in model.parameters():
+                each.grad = torch.ones_like(each)
+            list_expert_parameters(model)[0].grad.fill_(torch.inf if has_overflow and rank else 1)
+            scaler.step(optimizer)
+            scaler.update()
+            assert scaler.get_scale() == 2
+            assert torch.equal(model.lm_head.weight, original) == has_overflow
+
+
+def check_gradients(rank):
+    model, plain = parallelize_model(), compute_mean_gradients()
+    with model.expert_parallelism:
+        check_averaging(rank, model, plain)
+        check_clipping(rank, model, plain)
+        check_loss_scaling(rank, model)
+
+
+def test_processes_average_clip_and_skip_steps_as_the_plain_model_does():
+    spawn_ranks(2, check_gradients)
+
+
+def check_wrappers(rank):
+    from torch.distributed.fsdp import FullyShardedDataParallel
+
+    model = parallelize_model(group=torch.distributed.new_subgroups(1)[0])
+    with model.expert_parallelism:  # CN531
+        wrapper = torch.nn.parallel.DistributedDataParallel(model)
+        with pytest.raises(hulmesh.InvalidArgument, match="copies of an expert would diverge"):
+            run_training_pass(wrapper, rank)
+
+    model = parallelize_model()
+    with model.expert_parallelism as parallelism:  # CN720
+        options = {"device_id": torch.device("cpu"), "use_orig_params": True}
+        experts = list_expert_parameters(model)
+        wrapper = FullyShardedDataParallel(model, ignored_states=experts, **options)
+        parallelism.begin_training(average_gradients=True)
+        with run_next_iteration(model):
+            run_training_pass(wrapper, rank)
+        with pytest.raises(hulmesh.InvalidArgument, match="FSDP's gradient norm"):
+            wrapper.clip_grad_norm_(0.01)
+        assert_expert_gradients_are_plain(model, compute_mean_gradients())
+        parallelism._gradients.averages = None
+        with pytest.raises(hulmesh.InvalidArgument, match="are sums"), run_next_iteration(model):
+            run_training_pass(wrapper, rank)
+
+
+def test_wrappers_raise_where_the_processes_would_diverge():
+    spawn_ranks(2, check_wrappers)
+
+
+def check_trainer(rank, output_directory):
+    os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2", LOCAL_WORLD_SIZE="2")
+    os.environ.update(MASTER_ADDR="127.0.0.1")
+    model, plain = parallelize_model(), create_model().train()
+    prompts = torch.randint(100, (4, 8), generator=torch.Generator().manual_seed(0))
+    plain(prompts, labels=prompts).loss.backward()
+    assert clip_grad_norm_(plain.float().parameters(), 1) > 1
+
+    class GradientCheck(transformers.TrainerCallback):
+        def on_pre_optimizer_step(self, *arguments, **options):
+            assert_processes_agree(model.lm_head.weight.grad)
+            assert_expert_gradients_are_plain(model, plain)
+            torch.save(model.state_dict(), output_directory / f"rank-{rank}.pt")
+
+    arguments = transformers.TrainingArguments(
+        output_directory,
+        use_cpu=True,
+        ddp_backend="gloo",
+        save_strategy="no",
+        per_device_train_batch_size=2,
+        max_steps=1,
+        report_to=[],
+        disable_tqdm=True,
+    )
+    dataset = [{"input_ids": each, "labels": each} for each in prompts]
+    with model.expert_parallelism:
+        callbacks = [GradientCheck()]
+        transformers.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+
+
+def test_trainer_with_its_defaults_computes_the_plain_gradients(tmp_path):  # CN406, CN407
+    pytest.importorskip("accelerate")
+    spawn_ranks(2, check_trainer, tmp_path)
+    assert len(list(tmp_path.glob("rank-*.pt"))) == 2
+
+
+def test_clipping_without_a_process_group_raises():
+    def check_thread(rank, model, barrier):
+        run_backward(model, rank)
+        with pytest.raises(hulmesh.InvalidArgument, match=r"initialize torch\.distributed"):
+            clip_grad_norm_(model.parameters(), 0.01)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_thread)
