@@ -68,6 +68,7 @@ InterfaceCounters NodeShards::AddInterfaceCounters(Port port,
   for (const PlaneChannel& plane : planes_) {
     own_counters.transmitted_bytes += plane.counters.interfaces[port].transmitted_bytes;
     own_counters.busy_time += plane.counters.interfaces[port].busy_time;
+    own_counters.nominal_time += plane.counters.interfaces[port].nominal_time;
   }
   return own_counters;
 }

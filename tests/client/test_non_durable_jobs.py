@@ -1,5 +1,6 @@
 """A job with `durable=False` has exact rows, but no stored result, no step and no need for etcd."""
 
+import contextlib
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -111,6 +112,32 @@ def test_dead_machine_loses_its_rank_and_refuses_its_experts_until_it_returns():
         wait_until(lambda: not client.exchange({}).lost_ranks)
         exchange_and_check(client)
         exchange_and_check(lost_client)
+
+
+def test_evicted_machine_refuses_no_token_by_its_obsolete_placement():
+    flags = {
+        "experts": 2,
+        "top_k": 1,
+        "allow_faults": True,
+        "placement": [-1] * 4 + [0, 1] + [-1] * 4,
+    }
+    with (
+        start_small_cluster("5x1x1", **flags) as cluster,
+        cluster.connect([1], durable=False) as client,
+    ):
+        exchange_and_check(client)
+        cluster.inject_fault("kill", machine=2)
+        wait_until(lambda: cluster.get_status()["member_count"] == 4)
+        batches = make_batches(client, 8)
+        assert client.exchange(batches, allow_refused=True)[1].refused.all()
+        cluster.inject_fault("pause", machine=1)
+        wait_until(lambda: cluster.get_status()["member_count"] == 3)
+        with cluster.connect([4]) as other_client:
+            other_client.apply_placement([[-1] * 8 + [0, 1]])
+        pending_step = client.submit(batches)
+        cluster.inject_fault("resume", machine=1)
+        with contextlib.suppress(hulmesh.RankLost, hulmesh.StepFailed):
+            assert_results_equal(pending_step.result(), batches)
 
 
 def test_client_that_serves_another_job_learns_of_its_paused_machine():

@@ -167,7 +167,10 @@ bool NonDurableCalls::AdvanceCall(const CallId& id, OpenCall& call, JobState& jo
   if (call.start_time == kNever) StartCall(job, id, call, job_state);
   const SourceState source = exchange_.GetSourceState(id);
   if (source.failure) call.failure = source.failure;
-  if (!call.failure && !source.are_tokens_finished) {
+  // An evicted machine's placement may be obsolete, and no commit would reveal that.
+  call.awaits_confirmation =
+      source.are_tokens_finished && source.refused_count > 0 && !state_.IsEpochConfirmed(now_);
+  if (!call.failure && (!source.are_tokens_finished || call.awaits_confirmation)) {
     if (now_ >= call.deadline) {
       StartInquiry(id, call, /*is_expired=*/true);
     } else if (now_ >= call.slow_time && id.index == job_state.calls.begin()->first) {
@@ -284,6 +287,8 @@ std::string NonDurableCalls::DescribeWait(const OpenCall& call, const CallInquir
   std::string awaited = "the links and experts of its tokens";
   if (call.start_time == kNever) {
     awaited = "the start of its job, which needs the root and etcd";
+  } else if (call.awaits_confirmation) {
+    awaited = "an epoch, since its machine is cut off from other members";
   } else if (!wait.loading_hosts.IsEmpty()) {
     awaited = fmt::format("the workers of ranks {} to connect or to load their experts",
                           wait.loading_hosts.ToString());
@@ -324,6 +329,7 @@ Time NonDurableCalls::GetNextDeadline() const {
         std::min({deadline, job_state.min_deadline, job_state.calls.begin()->second.slow_time});
     if (!job_state.has_polled_calls) continue;
     for (const auto& [index, call] : job_state.calls) {
+      if (call.awaits_confirmation) deadline = std::min(deadline, state_.confirmation_time);
       if (call.inquiry)
         deadline = std::min(deadline, CanEndInquiry(*call.inquiry) ? now_ : call.inquiry->deadline);
       if (call.start_time == kNever && now_ < job_state.worker_deadline)

@@ -54,6 +54,7 @@ class NonDurableCalls {
     LogPosition start_position = 0;  // Of the job's start under which it runs.
     std::optional<Failure> failure;
     ResourceCounters start_counters;
+    bool awaits_confirmation = false;  // Of the epoch, before its refusals count.
     Time submission_time{};
     Time slow_time = kNever;  // Of the next inquiry for the status.
     Duration inquiry_timeout{};

@@ -54,6 +54,7 @@ class FlappingTest : public testing::Test, public TestCluster {
   void SetCapacity(double fraction) {
     counters_.transmitted_bytes += 100'000;
     counters_.busy_time += ConvertToDuration(100'000 / (fraction * 1e9));
+    counters_.nominal_time += 100us;
     machines[GetSender(kLink)]->monitor.RecordCounters(GetPort(kLink), counters_);
   }
 
@@ -127,7 +128,7 @@ TEST_F(FlappingTest, StallBehindACongestedUplinkHoldsDownNoLink) {
   Machine& sender = *machines[GetSender(kLink)];
   sender.monitor.RecordStall(GetPort(kLink));
   RunFor(1s);
-  machines[1]->monitor.RecordCounters(GetPort(kOtherUplink), {100'000, 1ms});
+  machines[1]->monitor.RecordCounters(GetPort(kOtherUplink), {100'000, 1ms, 100us});
   RunFor(3s);
   EXPECT_TRUE(GetRecord().IsLive(kLink));
 }
@@ -167,10 +168,10 @@ TEST_F(FlappingTest, LinkAtFewKilobytesPerSecondIsHeldDownAsStalled) {
   sender.monitor = LinkMonitor(1e6);
   for (const LinkId link : {kLink, MakeLinkId(2, 1)}) ConnectLink(link);
   RunFor(1s);
-  sender.monitor.RecordCounters(GetPort(kLink), {2'000, 1s});
+  sender.monitor.RecordCounters(GetPort(kLink), {2'000, 1s, 2ms});
   RunFor(1min);
   EXPECT_FALSE(GetRecord().IsLive(kLink));
-  sender.monitor.RecordCounters(GetPort(kLink), {3'000, 1001ms});
+  sender.monitor.RecordCounters(GetPort(kLink), {3'000, 1001ms, 3ms});
   RunFor(11s);
   EXPECT_TRUE(GetRecord().IsLive(kLink));
 }

@@ -161,7 +161,11 @@ TEST_F(StatusServiceTest, SeparatesAdjacentSlowMachinesFromASlowLinkAndRoutesAro
       measuring_monitor.HandleLinkUp(port, monitor.GetSession(port), now);
     return measuring_monitor;
   }();
-  monitor.RecordCounters(GetPort(slow_link), {.transmitted_bytes = 500'000, .busy_time = 1s});
+  monitor.RecordCounters(
+      GetPort(slow_link),
+      {.transmitted_bytes = 500'000,
+       .busy_time = 1s,
+       .nominal_time = ConvertToDuration(500'000 / config.link_bytes_per_second)});
   const auto query_status = [&](float forwarding_fraction) {
     for (const MachineId id : {5, 6})
       machines[id]->monitor.RecordForwardingFraction(forwarding_fraction);

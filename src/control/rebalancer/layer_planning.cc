@@ -95,16 +95,22 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
   return stop.stop_requested() ? std::nullopt : std::optional(std::move(best));
 }
 
-PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {
+PlacementRows MakePlacementRows(int layer_count, const std::function<HostLists(int)>& get_hosts,
+                                int machine_count) {
   int slots_per_machine = 1;
-  for (const HostLists& hosts : layers) {
-    slots_per_machine =
-        std::max(slots_per_machine, std::ranges::max(CountHostedExperts(hosts, machine_count)));
+  for (int layer = 0; layer < layer_count; ++layer) {
+    slots_per_machine = std::max(
+        slots_per_machine, std::ranges::max(CountHostedExperts(get_hosts(layer), machine_count)));
   }
-  PlacementRows rows;
-  for (const HostLists& hosts : layers)
-    rows.push_back(MakePlacementRow(hosts, machine_count, slots_per_machine));
+  PlacementRows rows(layer_count);
+  for (int layer = 0; layer < layer_count; ++layer)
+    rows[layer] = MakePlacementRow(get_hosts(layer), machine_count, slots_per_machine);
   return rows;
+}
+
+PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {
+  return MakePlacementRows(
+      static_cast<int>(layers.size()), [&](int layer) { return layers[layer]; }, machine_count);
 }
 
 }  // namespace hulmesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <stop_token>
 
@@ -60,5 +61,9 @@ struct LayerProposal {
 
 // Returns one row per layer, as long as the longest needs.
 [[nodiscard]] PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count);
+// The same, with the hosts of one layer in memory at a time.
+[[nodiscard]] PlacementRows MakePlacementRows(int layer_count,
+                                              const std::function<HostLists(int)>& get_hosts,
+                                              int machine_count);
 
 }  // namespace hulmesh

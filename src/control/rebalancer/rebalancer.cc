@@ -46,10 +46,11 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
 }  // namespace
 
 Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector,
-                       RebalancerEnvironment& environment)
+                       RebalancerEnvironment& environment, int max_repaired_expert_count)
     : state_(state),
       collector_(collector),
       environment_(environment),
+      max_repaired_expert_count_(max_repaired_expert_count),
       random_(state.incarnation),
       layers_(state.config.layer_count, LayerSchedule(state.config)) {}
 
@@ -90,10 +91,33 @@ void Rebalancer::UpdateHosts() {
     drained_machines_ = state_.record.drained;
     has_changed = true;
   }
-  if (has_changed && !ListDeficientLayers().empty()) needs_repair_ = true;
+  if (has_changed && !ListDeficientLayers(1).empty()) needs_repair_ = true;
 }
 
 void Rebalancer::Poll(Time now) {
+  deadline_ = resume_time_;
+  if (now < resume_time_) return;
+  try {
+    AdvanceWork(now);
+  } catch (const std::bad_alloc&) {
+    DeferWork("memory", now);
+  } catch (const std::system_error&) {
+    DeferWork("a thread", now);
+  }
+}
+
+void Rebalancer::DeferWork(std::string_view resource, Time now) {
+  DiscardTargets();
+  next_search_.reset();
+  deadline_ = resume_time_ = now + kRetryDelay;
+  environment_.Log(
+      LogLevel::kWarning,
+      fmt::format("rebalancing: cannot get {} to place {} experts in {} layers; "
+                  "trying again in {} s",
+                  resource, state_.config.expert_count, layers_.size(), kRetryDelay / 1s));
+}
+
+void Rebalancer::AdvanceWork(Time now) {
   deadline_ = kNever;
   if (std::exchange(slot_count_, state_.config.rebalance_slot_count) !=
       state_.config.rebalance_slot_count) {
@@ -106,6 +130,7 @@ void Rebalancer::Poll(Time now) {
   if (computation_ && computation_->is_done) {
     const std::shared_ptr<Computation> done = std::move(computation_);
     may_have_work_ = true;
+    if (done->error) std::rethrow_exception(done->error);
     if (!done->effort) {
       FinishRepair(*done);
     } else if (!done->stop.stop_requested()) {
@@ -300,7 +325,7 @@ void Rebalancer::StopFullSearch() {
 }
 
 // The experts of a drained machine are left to `hulmesh drain`.
-std::vector<int> Rebalancer::ListDeficientLayers() const {
+std::vector<int> Rebalancer::ListDeficientLayers(int max_count) const {
   const Placement& placement = *state_.registry.placements.GetCurrent().placement;
   const std::vector<HostGroup> groups = ListHostGroups();
   const RedundancyRule rule(state_.config, GetServingHosts() - state_.record.drained, groups);
@@ -309,7 +334,9 @@ std::vector<int> Rebalancer::ListDeficientLayers() const {
         groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
   };
   std::vector<int> layers;
-  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+  const auto layer_count = static_cast<int>(layers_.size());
+  for (int offset = 0; offset < layer_count && std::ssize(layers) < max_count; ++offset) {
+    const int layer = (first_repair_layer_ + offset) % layer_count;
     const HostLists all_hosts = GetHosts(layer);
     if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
                              [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
@@ -324,7 +351,10 @@ std::vector<int> Rebalancer::ListDeficientLayers() const {
 void Rebalancer::StartRepair() {
   if (computation_ && computation_->stop.stop_requested()) return;
   const HostConstraints constraints = MakeConstraints();
-  const std::vector<int> layers = ListDeficientLayers();
+  // Layers that cannot be repaired must not keep the later ones waiting.
+  if (targets_.empty() && !computation_) first_repair_layer_ = next_repair_layer_;
+  const std::vector<int> layers =
+      ListDeficientLayers(max_repaired_expert_count_ / state_.config.expert_count);
   needs_repair_ = !layers.empty() && std::ranges::max(constraints.slot_limits) > 0;
   if (!needs_repair_) return;
   if (computation_) {
@@ -332,6 +362,7 @@ void Rebalancer::StartRepair() {
     return;
   }
   needs_repair_ = false;
+  next_repair_layer_ = layers.back() + 1;
   auto computation = std::make_shared<Computation>();
   std::map<int, std::vector<double>> pick_rates;
   for (const int layer : layers) {
@@ -396,13 +427,16 @@ void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) 
 
 void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
                                   ComputeFunction compute) {
-  computation_ = computation;
   environment_.RunInBackground([&topology = state_.config.topology, members = state_.view.members,
-                                computation = std::move(computation),
-                                compute = std::move(compute)] {
-    compute(MachineGraph(topology, members), *computation);
+                                computation, compute = std::move(compute)] {
+    try {
+      compute(MachineGraph(topology, members), *computation);
+    } catch (const std::bad_alloc&) {
+      computation->error = std::current_exception();
+    }
     computation->is_done = true;
   });
+  computation_ = std::move(computation);
 }
 
 void Rebalancer::FinishRepair(Computation& computation) {
@@ -440,10 +474,10 @@ void Rebalancer::RequestNextChange(Time now) {
     return constraints.available_hosts.Contains(host);
   };
   const std::vector<HostGroup> groups = ListHostGroups();
-  std::vector<HostLists> layers;
-  for (int layer = 0; layer < std::ssize(layers_); ++layer) layers.push_back(GetHosts(layer));
+  std::map<int, HostLists> next_hosts;
   for (auto entry = targets_.begin(); entry != targets_.end();) {
-    HostLists& hosts = layers[entry->first];
+    const int layer = entry->first;
+    const HostLists hosts = GetHosts(layer);
     HostLists next =
         PlanNextChange(hosts, entry->second, constraints.slot_limits, constraints.redundancy);
     // A host that has failed since the search must not become an expert's only one.
@@ -453,17 +487,21 @@ void Rebalancer::RequestNextChange(Time now) {
     KeepLastHosts(hosts, groups, next);
     if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
-    hosts = std::move(next);
+    next_hosts[layer] = std::move(next);
   }
   may_have_work_ = true;
   if (targets_.empty()) return;
-  request_id_ = random_.DrawBits();
+  const auto get_hosts = [&](int layer) {
+    return next_hosts.contains(layer) ? next_hosts.at(layer) : GetHosts(layer);
+  };
+  const std::uint64_t request_id = random_.DrawBits();
   request_hosts_ = GetServingHosts();
   retry_time_ = {};
   environment_.RequestPlacement(
-      {*request_id_, kLoadTimeout.count(),
-       MakePlacementRows(layers, state_.config.GetMachineCount()),
+      {request_id, kLoadTimeout.count(),
+       MakePlacementRows(state_.config.layer_count, get_hosts, state_.config.GetMachineCount()),
        PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
+  request_id_ = request_id;
 }
 
 void Rebalancer::FinishChange(Time now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,7 +16,8 @@ namespace hulmesh {
 class RebalancerEnvironment {
  public:
   virtual ~RebalancerEnvironment() = default;
-  // Runs `task` outside the event loop. The previous task has ended.
+  // Runs `task` outside the event loop. The previous task has ended. Throws std::system_error if no
+  // thread can be created.
   virtual void RunInBackground(std::function<void()> task) = 0;
   // Passes the request to the root, as a client would. Its result appears in the registry.
   virtual void RequestPlacement(const ApplyPlacementRequest& request) = 0;
@@ -28,9 +30,12 @@ class RebalancerEnvironment {
 // requester of placements, and has no state that a new root would miss.
 class Rebalancer {
  public:
+  // Of all layers in one repair. Each takes about 200 bytes while it is planned.
+  static constexpr int kMaxRepairedExpertCount = 1 << 20;
+
   // The references must outlive the rebalancer, and `collector` must call no handler after that.
-  Rebalancer(const ClusterState& state, DemandSource& collector,
-             RebalancerEnvironment& environment);
+  Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerEnvironment& environment,
+             int max_repaired_expert_count = kMaxRepairedExpertCount);
   Rebalancer(const Rebalancer&) = delete;
   Rebalancer& operator=(const Rebalancer&) = delete;
   ~Rebalancer();
@@ -49,6 +54,7 @@ class Rebalancer {
     std::map<int, HostLists> initial_hosts;  // Of one layer for a search.
     std::map<int, HostLists> repaired_hosts;
     std::optional<LayerProposal> proposal;
+    std::exception_ptr error;
     std::atomic<bool> is_done = false;
   };
   struct DueSearch {
@@ -75,8 +81,12 @@ class Rebalancer {
   [[nodiscard]] HostConstraints MakeSearchConstraints() const;
   [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
   [[nodiscard]] bool ExceedsBudget(const HostLists& hosts) const;
-  // Returns the layers with an expert that has too few serving hosts, or with too many replicas.
-  [[nodiscard]] std::vector<int> ListDeficientLayers() const;
+  // Returns up to `max_count` layers with an expert that has too few serving hosts, or with too
+  // many replicas.
+  [[nodiscard]] std::vector<int> ListDeficientLayers(int max_count) const;
+  void AdvanceWork(Time now);
+  // Without `resource`, the cluster serves on with its placement.
+  void DeferWork(std::string_view resource, Time now);
   // Notes which machines serve, and whether that or the placement calls for a repair.
   void UpdateHosts();
   void StopFullSearch();
@@ -96,6 +106,7 @@ class Rebalancer {
   const ClusterState& state_;
   DemandSource& collector_;
   RebalancerEnvironment& environment_;
+  const int max_repaired_expert_count_;
   int slot_count_ = state_.config.rebalance_slot_count;  // As of the latest Poll.
   SplitMix random_;
   std::vector<LayerSchedule> layers_;
@@ -110,6 +121,8 @@ class Rebalancer {
   MachineSet slow_hosts_;
   PlacementVersion placement_version_ = 0;
   bool needs_repair_ = false;
+  int first_repair_layer_ = 0;  // Where ListDeficientLayers starts.
+  int next_repair_layer_ = 0;
   bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.
   bool is_collecting_ = false;
   bool has_new_counts_ = false;  // The latest collection was one of counts.
@@ -129,6 +142,7 @@ class Rebalancer {
   Duration retry_delay_{};            // Doubles with each consecutive abandoned change.
   Time retry_time_{};                 // After an abandoned change.
   MachineSet request_hosts_;          // Those that served when the latest change was requested.
+  Time resume_time_{};
   Time deadline_ = kNever;
 };
 

@@ -113,6 +113,39 @@ TEST_F(RebalancerTest, ReplacesALostHostOnlyWhenStepsGoOnWithoutIt) {
   EXPECT_EQ(GetHosts()[5].size(), 1);
 }
 
+TEST_F(RebalancerTest, RepairIsRepeatedAfterALackOfMemoryOrThreads) {
+  for (const std::exception_ptr& error :
+       {std::make_exception_ptr(std::bad_alloc()),
+        std::make_exception_ptr(std::system_error(EAGAIN, std::generic_category()))}) {
+    MachineSet& members = driver_.GetState().view.members;
+    members = members - MachineSet(GetHosts()[5]);
+    driver_.SetBackgroundError(error);
+    RunSkewedSteps(1, 3);
+    EXPECT_TRUE(GetHosts()[5].empty());
+    EXPECT_THAT(driver_.GetLog().back(), testing::HasSubstr("cannot get"));
+    driver_.SetBackgroundError(nullptr);
+    driver_.RunFor(10s);
+    EXPECT_FALSE(GetHosts()[5].empty());
+  }
+}
+
+TEST(RebalancerLimitTest, RepairsALargePlacementInSeveralChanges) {
+  const Topology torus = MakeTorus({2, 2, 1});
+  const ClusterConfig config{.topology = torus,
+                             .placement = MakeDefaultPlacement(torus, 8, 1),
+                             .expert_count = 8,
+                             .top_k = 1,
+                             .layer_count = 3,
+                             .rebalance_slot_count = 8};
+  RebalancerDriver driver(config, /*max_repaired_expert_count=*/16);
+  driver.GetState().view.members.Erase(3);
+  for (int step = 0; step < 2; ++step) {
+    EXPECT_TRUE(driver.GetPlacement().GetAllHosts().Contains(3));
+    driver.RunStep({.top_k = 1, .expert_ids = std::vector<std::vector<ExpertId>>(4)});
+  }
+  EXPECT_FALSE(driver.GetPlacement().GetAllHosts().Contains(3));
+}
+
 TEST_F(RebalancerTest, UsesMachinesAgainWhenTheyReturn) {
   MachineSet& members = driver_.GetState().view.members;
   members = MachineSet::MakeFull(48);

@@ -88,8 +88,9 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   const std::uint64_t bytes = counters.transmitted_bytes - start.transmitted_bytes;
   if (bytes < kSampleBytes || counters.busy_time <= start.busy_time || nominal_rate_ == 0) return;
   link.sample_start = counters;
-  const double seconds = ConvertToSeconds(counters.busy_time - start.busy_time);
-  const auto fraction = static_cast<float>(static_cast<double>(bytes) / seconds / nominal_rate_);
+  const auto fraction =
+      static_cast<float>(ConvertToSeconds(counters.nominal_time - start.nominal_time) /
+                         ConvertToSeconds(counters.busy_time - start.busy_time));
   UpdateCapacity(fraction, link.capacity);
 }
 

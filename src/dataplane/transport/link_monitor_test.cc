@@ -25,9 +25,17 @@ Time FindDetectionTime(LinkMonitor& monitor, Time now, std::uint32_t session) {
 
 TEST(LinkMonitorTest, MeasuresRateFromBusyTimeAndSeesRecovery) {
   LinkMonitor monitor(1e6);
-  monitor.RecordCounters(0, {1000, 10ms});
+  monitor.RecordCounters(0, {1000, 10ms, 1ms});
   EXPECT_NEAR(monitor.GetCapacity(0), 0.1, 1e-3);
-  monitor.RecordCounters(0, {2000, 11ms});
+  monitor.RecordCounters(0, {2000, 11ms, 2ms});
+  EXPECT_EQ(monitor.GetCapacity(0), 1);
+}
+
+TEST(LinkMonitorTest, LateCountersOfThePreviousNominalRateDegradeNoLink) {
+  LinkMonitor monitor(1e6);
+  monitor.SetNominalRate(1e7);
+  monitor.RecordCounters(0, {1000, 1ms, 1ms});
+  monitor.RecordCounters(0, {2000, 2ms, 2ms});
   EXPECT_EQ(monitor.GetCapacity(0), 1);
 }
 

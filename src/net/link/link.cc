@@ -16,7 +16,9 @@ constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
 }  // namespace
 
 Link::Link(Port port, const ClusterConfig& config, const LinkAddresses& addresses, Time now)
-    : port_(port), is_emulated_(config.emulates_links) {
+    : port_(port),
+      is_emulated_(config.emulates_links),
+      nominal_rate_(config.link_bytes_per_second) {
   const double rate = config.link_bytes_per_second;
   if (addresses.uses_tcp) {
     auto channel = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links,
@@ -42,6 +44,7 @@ void Link::ShareWire(const Link& node_link) {
 }
 
 void Link::SetNominalRate(double rate, Time now, const Link* node_link) {
+  nominal_rate_ = rate;
   channel_->SetNominalRate(rate, now);
   if (!is_emulated_ || wire_ != nullptr) return;
   AddWire(rate, /*latency=*/{}, now);
@@ -116,6 +119,8 @@ std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   if (busy_time > Duration{}) {
     counters_.transmitted_bytes += sent_bytes;
     counters_.busy_time += busy_time;
+    counters_.nominal_time +=
+        nominal_rate_ == 0 ? busy_time : ComputeTransmitTime(sent_bytes, nominal_rate_);
     endpoint.HandleInterfaceCounters(port_, counters_);
   }
   return sent_bytes;

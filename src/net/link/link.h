@@ -80,6 +80,7 @@ class Link {
 
   Port port_;
   bool is_emulated_;
+  double nominal_rate_;
   LinkConnection connection_;
   std::unique_ptr<LinkChannel> channel_;
   EmulatedWire* wire_ = nullptr;  // `channel_`, if links are emulated.

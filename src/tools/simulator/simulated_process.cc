@@ -337,7 +337,10 @@ bool SimulatedProcess::TransmitFrame(Port port) {
   InterfaceCounters& counters = link.counters[*connection];
   counters.transmitted_bytes += frame.size;
   counters.busy_time += link.wire.GetCounters().busy_time - previous_busy_time;
-  if (!link.wire.IsUnlimited()) endpoint.HandleInterfaceCounters(port, counters);
+  if (link.wire.IsUnlimited()) return true;
+  counters.nominal_time = ConvertToDuration(static_cast<double>(counters.transmitted_bytes) /
+                                            node_.GetConfig().link_bytes_per_second);
+  endpoint.HandleInterfaceCounters(port, counters);
   return true;
 }
 

@@ -13,7 +13,9 @@ namespace hulmesh {
 class RebalancerDriver final : private DemandSource, private RebalancerEnvironment {
  public:
   // `config` must outlive the driver.
-  explicit RebalancerDriver(const ClusterConfig& config) : state_(config, 0, 1) {
+  explicit RebalancerDriver(const ClusterConfig& config,
+                            int max_repaired_expert_count = Rebalancer::kMaxRepairedExpertCount)
+      : state_(config, 0, 1), rebalancer_(state_, *this, *this, max_repaired_expert_count) {
     state_.is_member = true;
     state_.record.root = 0;
     state_.view.members = MachineSet::MakeFull(config.GetMachineCount());
@@ -27,6 +29,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
   }
   [[nodiscard]] const std::vector<std::string>& GetLog() const { return log_; }
   void SetLoadError(std::string error) { load_error_ = std::move(error); }
+  void SetBackgroundError(const std::exception_ptr& error) { background_error_ = error; }
   // Each change that gives `machine` its first expert is abandoned.
   void SetFailingHost(MachineId machine) { failing_host_ = machine; }
   void HandleReply(const RequestReply& reply) { rebalancer_.HandleReply(reply, now_); }
@@ -71,7 +74,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
     reply_ = [handler = std::move(handler), total = std::move(total)] { handler(total); };
   }
 
-  void RunInBackground(std::function<void()> task) override { task(); }
+  void RunInBackground(std::function<void()> task) override {
+    if (background_error_) std::rethrow_exception(background_error_);
+    task();
+  }
 
   void RequestPlacement(const ApplyPlacementRequest& request) override {
     PlacementTable& table = state_.registry.placements;
@@ -102,9 +108,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
 
   ClusterState state_;
   std::deque<DemandRecorder> recorders_;
-  Rebalancer rebalancer_{state_, *this, *this};
+  Rebalancer rebalancer_;
   std::function<void()> reply_;
   std::string load_error_;
+  std::exception_ptr background_error_;
   RequestReply failure_reply_;
   std::vector<HostGroup> two_call_ranks_;
   MachineId failing_host_ = kNoMachine;
