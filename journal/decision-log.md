@@ -128,3 +128,8 @@ On the way back, the root waits for 0.7 s of quiet instead of 0.1 s while links 
 
 On 512 real processes of one busy host, the 128 links of a plane were cut with `hulmesh fault` within 0.2 s, and restored
 3 s later. Each of three cycles took two epochs: one evicted all 64 machines, and one admitted them.
+
+## Entries are applied before they are recorded
+
+The registry aborts on an inconsistent entry, and each start replays the log, so one such entry would stop a cluster for good. The jobs' entries passed through a copy of the registry; those of placements, settings and retention did not.
+A design review found no trigger. The root now applies any batch with such an entry to a copy first, so that a bug there ends one process and records nothing. Doing so for every batch would copy the registry for each commit. No test reaches the check.

@@ -62,3 +62,8 @@ Three planted bugs, on noticing a failure, accepting a worker and closing a call
 The simulator judges rows without knowing a call's start: all calls between two exceptions of a client must fit one run of the job. Its first campaign found that calls cancelled by `close` were reported as timeouts.
 
 **Not done:** `bench --no-durable` runs on one host only. Failures and their counts are in [non-durable-failures.md](non-durable-failures.md).
+
+## A digest without a store
+
+A durable step is acknowledged only if the client's rows have the digest of the stored ones. A non-durable one had no such check, although several data threads write its rows to one ring. A design review found that; no corrupt row was seen.
+The source now hashes each row, `CallEnded` carries the sum, and a difference fails the step. The client had hashed the rows already.

@@ -276,7 +276,10 @@ class PlaceCommand {
     ClusterConfig config = scenario.config;
     if (!host_file_.empty()) AssignFailureDomains(LoadHostFile(host_file_), config);
     const MachineSet members =
-        excludes_dead_ ? GetUsableMachines() : MachineSet::MakeFull(config.GetMachineCount());
+        excludes_dead_
+            ? GetUsableMachines()
+            : MachineSet::MakeFull(config.GetMachineCount()) -
+                  (snapshot_.status ? snapshot_.status->absent_machines : config.deferred_machines);
     const std::vector<LayerDemand> demands =
         EstimateDemands(*scenario.workload, {first_step_, scenario.step_count}, config, members);
     search_options_.excluded_hosts = ListExcludedHosts();

@@ -320,8 +320,9 @@ struct CallEnded {
   std::optional<Failure> failure;
   // For the calls after the caller has noticed the failure, if they must accept other workers.
   LogPosition min_start_position = 0;
-  NonDurableTotals totals;  // Without a failure: this rank's tokens and time, and no step count.
-  HULMESH_FIELDS(call, failure, min_start_position, totals)
+  NonDurableTotals totals;   // Without a failure: this rank's tokens and time, and no step count.
+  std::uint64_t digest = 0;  // Without a failure: as in ResultSummary.
+  HULMESH_FIELDS(call, failure, min_start_position, totals, digest)
 };
 
 // To any node: the client needs no call of its non-durable job before this one any more.

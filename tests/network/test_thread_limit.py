@@ -2,7 +2,6 @@
 
 import json
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -28,12 +27,13 @@ def test_root_survives_a_placement_search_and_an_etcd_election_without_threads(h
             return subprocess.check_output(command, user=USER_ID, group=USER_ID, cwd=parent)
 
         def read_pid(name):
-            return int((directory / name / "pid").read_text())
+            return int((directory / name / "pid").read_text().split()[0])
 
         run_program("up", "--torus=2x2x1", "--experts=16", "--top-k=2", "--rebalance-slots=24")
         try:
             for machine in range(4):
-                resource.prlimit(read_pid(f"machines/{machine}"), resource.RLIMIT_NPROC, (1, 1))
+                command = ["prlimit", "--nproc=1", f"--pid={read_pid(f'machines/{machine}')}"]
+                subprocess.check_call(command, user=USER_ID, group=USER_ID)
             members = json.loads(run_program("status", "--json"))["etcd_members"]
             leader = next(member["member"] for member in members if member["is_leader"])
             with hulmesh.connect(directory, range(4)) as client:
@@ -43,7 +43,7 @@ def test_root_survives_a_placement_search_and_an_etcd_election_without_threads(h
 
                 def has_deferred_search():
                     assert_results_equal(client.exchange(batches), batches)
-                    return b"cannot get a thread" in (directory / "hulmesh.log").read_bytes()
+                    return b"cannot get a thread" in (directory / "cluster.log").read_bytes()
 
                 wait_until(has_deferred_search)
                 os.kill(read_pid(f"etcd/{leader}"), signal.SIGSTOP)

@@ -286,3 +286,12 @@ def test_flag_confirms_counts_that_resemble_a_header(
     run_hulmesh("place", *flags, "--counts", counts_path, "-o", output_path)
     rows = json.loads(output_path.read_text())["physical_to_logical_map"]
     assert [set(row) - {-1} for row in rows] == [set(range(expert_count))] * layer_count
+
+
+def test_deferred_host_gets_no_expert(run_hulmesh, tmp_path):
+    lines = ["a 127.0.0.1 z=0", "b 127.0.0.2 z=1", "c 127.0.0.3 z=2 deferred"]
+    (tmp_path / "hosts").write_text("\n".join(lines))
+    flags = "--torus 2x2x3 --experts 16 --workload uniform --host-file hosts -o placement.json"
+    run_hulmesh("place", *flags.split(), cwd=tmp_path)
+    slots = load_rows(tmp_path / "placement.json")[0].reshape(12, -1)
+    assert (slots[8:] == -1).all() and set(range(16)) <= set(slots[:8].flat)

@@ -407,3 +407,14 @@ def test_command_in_the_loader_error_gives_a_placement_that_loads(run_hulmesh, t
     run_hulmesh(*plan, output_path)
     mapped = load_rows(output_path)
     np.testing.assert_array_equal(mapped[mapped >= 0].reshape(4, 288), rows[-4:])
+
+
+def test_files_of_one_layer_may_keep_a_batch_axis(run_hulmesh, tmp_path):
+    routes = make_routes(200, layer_count=4)
+    arrays = routes.swapaxes(0, 1)[:, None]
+    np.testing.assert_array_equal(
+        import_arrays(run_hulmesh, tmp_path, "layer{}.npy", arrays)[1], routes
+    )
+    np.save(tmp_path / "layer0.npy", arrays[0].reshape(2, 100, TOP_K))
+    command = ("import", "trace", "layer0.npy", "-o", "other.npy")
+    assert "named after layer 0" in run_hulmesh(*command, cwd=tmp_path, check=False).stderr

@@ -207,6 +207,22 @@ void CopyRows(const ExpertBatch& batch) {
   std::memcpy(batch.output.data(), batch.rows.data(), batch.rows.size());
 }
 
+TEST_F(ClientTest, NonDurableStepFailsIfItsRowsDifferFromTheNodesDigest) {
+  Connect({.is_durable = false});
+  for (const CallIndex index : {0, 1}) {
+    PendingStep step = client_->Submit(MakeBatches());
+    for (auto& node : nodes_) EXPECT_EQ(node->Receive<Submit>().index, index);
+    nodes_[1]->Send(ResultRow{index, {.row = index == 0 ? two_row_ : one_row_}});
+    nodes_[1]->Send(CallEnded{.call = {kJob, index}, .digest = HashTokenResult({.row = two_row_})});
+    nodes_[0]->Send(CallEnded{.call = {kJob, index}});
+    if (index == 0) {
+      ExpectRows(step.Wait());
+    } else {
+      EXPECT_THROW(std::ignore = step.Wait(), StepFailed);
+    }
+  }
+}
+
 TEST_F(ClientTest, ReturnsOutputsInCallerMemoryBeforeTheAcknowledgement) {
   Connect();
   std::vector<std::uint16_t> output(input_.size(), 7);

@@ -9,6 +9,7 @@ void CallDecider::HandleCallEnded(ClientCall& call, std::size_t rank_index, Call
   call.SetRankState(rank_index, CallRank::State::kOrphaned);
   if (!message.failure) {
     call.ranks[rank_index].is_verified = true;
+    call.ranks[rank_index].seal_digest = message.digest;
     call.totals_.token_count += message.totals.token_count;
     call.totals_.refused_token_count += message.totals.refused_token_count;
     call.totals_.RaiseTo(message.totals);
@@ -50,8 +51,18 @@ std::vector<CallPointer> CallDecider::DecideCalls(const std::deque<CallPointer>&
         // A node ends a call after its last row. The host may report that it has them only later.
         if (!call->ranks[index].digest) return running_calls;
         ranks.Insert(options_.ranks[index]);
+        if (!call->is_discarded && call->ranks[index].digest != call->ranks[index].seal_digest) {
+          outcome.failure = {
+              FailureCode::kAbandoned,
+              fmt::format("the rows of rank={} differ from those that its node has sent",
+                          options_.ranks[index])};
+        }
       }
-      outcome.ranks = MachineRanges(ranks);
+      if (outcome.failure) {
+        failed_outcome_ = outcome;
+      } else {
+        outcome.ranks = MachineRanges(ranks);
+      }
     }
     call->is_decided_ = true;
     call->failure_ = outcome.failure;

@@ -19,6 +19,7 @@ struct SourceState {
   std::optional<ResultSummary> confirmed;
   std::optional<Failure> failure;   // Final. The source has stopped, and the call must fail.
   std::uint32_t refused_count = 0;  // Valid once the tokens are finished.
+  std::uint64_t digest = 0;         // The same, and only for a non-durable call.
   bool operator==(const SourceState&) const = default;
 };
 

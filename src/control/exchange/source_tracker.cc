@@ -99,8 +99,10 @@ SourceState SourceTracker::GetState() const {
                                            context_.machine)}};
   }
   state.are_tokens_finished = AreTokensFinished();
-  for (const SourceProgress& progress : shard_progress_)
+  for (const SourceProgress& progress : shard_progress_) {
     state.refused_count += progress.refused_count;
+    state.digest += progress.digest;
+  }
   state.is_delivered = tag_.is_two_call != 0 && state.has_all_rows && IsDelivered();
   // Until a shard has passed the barrier, it can still report that it lacked memory for a token.
   const bool awaits_barrier =

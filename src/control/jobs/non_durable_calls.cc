@@ -204,7 +204,8 @@ bool NonDurableCalls::AdvanceCall(const CallId& id, OpenCall& call, JobState& jo
   EndCall(call.connection, {.call = id,
                             .totals = {.token_count = call.token_count,
                                        .refused_token_count = source.refused_count,
-                                       .total_microseconds = time}});
+                                       .total_microseconds = time},
+                            .digest = source.digest});
   return true;
 }
 

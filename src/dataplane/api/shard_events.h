@@ -39,6 +39,7 @@ struct SourceProgress {
   // Two-call mode: the other ranks have passed the barrier without this one. Final.
   bool has_missed_barrier = false;
   std::uint32_t refused_count = 0;
+  std::uint64_t digest = 0;  // Of a non-durable call's results so far, as in ResultSummary.
 };
 
 // The call must fail. The shard sends no more tokens of the source.

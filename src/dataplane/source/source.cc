@@ -38,7 +38,8 @@ shard_event::SourceProgress Source::DescribeProgress() const {
   return {.source = id_,
           .are_tokens_finished = IsOver() && !has_failed_,
           .epoch = round_ ? round_->relay->GetTag().epoch : 0,
-          .refused_count = refused_count_};
+          .refused_count = refused_count_,
+          .digest = digest_};
 }
 
 void Source::Fail(decltype(shard_event::SourceFailed::cause) cause) {
@@ -210,6 +211,8 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
     if (std::optional<Failure> failure = batch_->UseResultMemory())
       return Fail(std::move(*failure));
     context_.environment.StoreResult(id_, result, backup_paths);
+  } else {
+    digest_ += HashTokenResult(result);
   }
   is_unfinished_[token_index] = false;
   if (--unfinished_count_ == 0) RequestPoll();

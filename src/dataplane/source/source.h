@@ -171,6 +171,7 @@ class Source {
   std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
   std::uint32_t unfinished_count_;
   std::uint32_t refused_count_ = 0;
+  std::uint64_t digest_ = 0;
   AttemptTable attempts_;
   std::shared_ptr<SendWindow> window_;  // Until the source is over.
   const SendWindow::Calls::iterator window_call_;

@@ -59,7 +59,8 @@ void CaptureReader::AppendFile(std::string_view content, const std::string& name
   const std::size_t previous_id_count = CountIds();
   if (IsNpyFile(content)) {
     const NpyArray array = ParseNpyFile(content, name);
-    AppendSavedArray(array, array.GetShape().size() == 2 ? SelectLayerOfFile(name) : 0);
+    const bool is_one_layer = IsOneLayer(array, std::filesystem::path(name).stem());
+    AppendSavedArray(array, is_one_layer ? std::optional(SelectLayerOfFile(name)) : std::nullopt);
   } else if (IsZipArchive(content)) {
     AppendArchive(content, name);
   } else {
@@ -129,12 +130,13 @@ void CaptureReader::AppendArchive(std::string_view content, const std::string& n
     const NpyArray array = ParseNpyFile(member, fmt::format("{}: array {}", name, label));
     if (array.GetShape().size() < 2) return;
     try {
-      std::optional<std::int64_t> layer = ParseLayerLabel(label);
-      if (!layer && array.GetShape().size() == 2) {
+      const bool is_one_layer = IsOneLayer(array, label);
+      std::optional<std::int64_t> layer = is_one_layer ? ParseLayerLabel(label) : std::nullopt;
+      if (!layer && is_one_layer) {
         if (!file_layer) file_layer = SelectLayerOfFile(name);
         layer = file_layer;
       }
-      AppendSavedArray(array, layer.value_or(0));
+      AppendSavedArray(array, layer);
     } catch (const InvalidArgument& error) {
       throw InvalidArgument(
           fmt::format("{}; if only some arrays hold expert ids, select them with --array PATTERN",
@@ -183,12 +185,25 @@ std::int64_t CaptureReader::SelectLayerOfFile(const std::filesystem::path& path)
   return layer.value_or(0);
 }
 
-void CaptureReader::AppendSavedArray(const NpyArray& array, std::int64_t layer) {
-  array.RequireIntegers();
+bool CaptureReader::IsOneLayer(const NpyArray& array, const std::string& label) const {
   const std::vector<std::size_t>& shape = array.GetShape();
-  if (shape.size() != 2) return AppendArray(array, shape.size() == 3 && HasLayersFirst(shape));
-  std::vector<ExpertId>& ids = GetLayer(layer, std::nullopt, shape[1], array.GetName());
-  const std::vector<std::size_t>& strides = array.GetStrides();
+  const std::optional<std::int64_t> number = FindLayerNumber(label);
+  if (shape.size() != 3 || !number || options_.has_layers_first) return shape.size() == 2;
+  // A name such as layers58 may count the layers.
+  Require(shape[0] == 1 || std::cmp_equal(*number, shape[0]) || std::cmp_equal(*number, shape[1]),
+          "{} is named after layer {}, but has shape [{}]; save one layer as [tokens, top_k], or "
+          "pass --first-axis if it has all layers",
+          array.GetName(), *number, fmt::join(shape, ", "));
+  return shape[0] == 1;
+}
+
+void CaptureReader::AppendSavedArray(const NpyArray& array, std::optional<std::int64_t> layer) {
+  array.RequireIntegers();
+  if (!layer)
+    return AppendArray(array, array.GetShape().size() == 3 && HasLayersFirst(array.GetShape()));
+  const auto shape = std::span(array.GetShape()).last(2);
+  const auto strides = std::span(array.GetStrides()).last(2);
+  std::vector<ExpertId>& ids = GetLayer(*layer, std::nullopt, shape[1], array.GetName());
   for (std::size_t index = 0; index < shape[0] * shape[1]; ++index) {
     const std::size_t offset = index / shape[1] * strides[0] + index % shape[1] * strides[1];
     ids.push_back(ConvertToExpertId(array.GetInteger(offset), array.GetName()));
@@ -251,11 +266,14 @@ void CaptureReader::SearchDocument(const json& value, int depth, const std::stri
 
 void CaptureReader::AppendTokenRecord(const json& record, const std::string& name) {
   std::optional<std::int64_t> layer;
-  for (const char* key : {"layer", "layer_id", "layer_idx"}) {
+  for (const char* key : {"layer", "layer_id", "layer_idx", "layer_index"}) {
     if (record.contains(key)) layer = GetInteger(record[key], key, name);
   }
   const json& ids = record["topk_ids"];
-  if (!IsListOfLists(ids)) return AppendRow(ids, layer.value_or(0), std::nullopt, name);
+  if (!IsListOfLists(ids)) {
+    if (!layer) notes_.insert("Read all topk_ids without a field named layer as one layer.");
+    return AppendRow(ids, layer.value_or(0), std::nullopt, name);
+  }
   if (layer) {
     for (const json& slots : ids) AppendRow(slots, *layer, std::nullopt, name);
   } else {

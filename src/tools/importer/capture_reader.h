@@ -67,8 +67,10 @@ class CaptureReader {
   [[nodiscard]] bool HasLayersFirst(const std::vector<std::size_t>& shape);
   // Returns the layer that a file of [tokens, top_k] or its directory is named after, or else 0.
   [[nodiscard]] std::int64_t SelectLayerOfFile(const std::filesystem::path& path);
-  // `layer` is that of an array of [tokens, top_k].
-  void AppendSavedArray(const NpyArray& array, std::int64_t layer);
+  // True for [tokens, top_k], and for [1, tokens, top_k] if `label` names a layer.
+  [[nodiscard]] bool IsOneLayer(const NpyArray& array, const std::string& label) const;
+  // `layer` is set for an array of one layer.
+  void AppendSavedArray(const NpyArray& array, std::optional<std::int64_t> layer);
   void AppendArray(const NpyArray& array, bool has_layers_first);
 
   void SearchDocument(const nlohmann::json& value, int depth, const std::string& name,
