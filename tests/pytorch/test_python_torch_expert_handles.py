@@ -70,6 +70,9 @@ WRITES = [
     "old.unbind()[3].fill_(9)",
     "with torch.inference_mode(): old.reshape(-1).zero_()",
     "with torch.inference_mode(): p.to(p.dtype).zero_()",
+    "p.mul_(p.new_tensor(0.5))",  # CN400
+    "p.add_(p.new(p.shape).fill_(1))",
+    "p.mul_(torch.zeros_like(p, device='meta'))",
     "torch.mul(p, 0, out=p.data)",
     "torch._foreach_zero_([p])",
     "torch.nn.init.normal_(p)",
@@ -145,6 +148,59 @@ def test_errors_name_the_upgrade_step(model):
         model.half()
     assert {each.dtype for each in model.parameters()} == {torch.bfloat16}
     assert torch.equal(compute_device_logits(model), expected)
+
+
+def test_factory_methods_return_tensors_with_values(model):  # CN400
+    parameter = model.get_parameter(EXPERT_NAME)
+    for tensor in (parameter.new_tensor([2]), parameter.new([2]), parameter.new_full([1], 2)):
+        assert (tensor.dtype, tensor.device) == (parameter.dtype, parameter.device)
+        assert tensor.tolist() == [2]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "getattr(view, 'const_data_ptr', view.data_ptr)()",
+        "torch._neg_view(view)",
+        "torch.view_as_complex(view.view(torch.float32).view(-1, 2)).conj()",
+        "torch.zeros_like(view).map_(view, max)",
+    ],
+)
+def test_read_that_a_handle_cannot_represent_raises(model, expression):  # CN700
+    with pytest.raises(hulmesh.InvalidArgument, match=r"clone\(\)"):
+        eval(expression, globals() | {"view": model.get_parameter(EXPERT_NAME).data})
+
+
+@pytest.mark.parametrize("method", ["data", "assign", "assign_in_training"])
+def test_assignment_leaves_earlier_views_unchanged(model, method):  # CN403
+    def assign_state(state):
+        with parallelism.update_experts():
+            if method != "data":
+                model.load_state_dict(state, assign=True)
+            for name, parameter in model.named_parameters() if method == "data" else ():
+                parameter.data = state[name]
+
+    parallelism, backup = model.expert_parallelism, model.state_dict()
+    expected, original = compute_device_logits(model), backup[EXPERT_NAME].clone()
+    if method == "assign_in_training":
+        parallelism.begin_training()
+    assign_state({name: -each for name, each in backup.items()})
+    assert torch.equal(backup[EXPERT_NAME], original)
+    assert torch.equal(model.get_parameter(EXPERT_NAME), -original)
+    assign_state(backup)
+    assert torch.equal(compute_device_logits(model), expected)
+
+
+def test_write_that_would_miss_the_parameter_raises(model):  # CN403
+    parameter = model.get_parameter(EXPERT_NAME)
+    view = parameter.data
+    with model.expert_parallelism.update_experts():
+        with pytest.raises(hulmesh.InvalidArgument, match=r"use copy_\(\)"):
+            view.data = -view
+        parameter.data = -view
+        with pytest.raises(hulmesh.InvalidArgument, match="take a new view"):
+            view.zero_()
+    assert view.any() and torch.equal(parameter, -view)
 
 
 def test_handle_cannot_become_the_data_of_another_tensor(model):

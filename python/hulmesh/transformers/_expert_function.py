@@ -1,8 +1,39 @@
 """Computes the outputs of a process's experts of one layer."""
 
+import functools
 from typing import Any
 
 import torch
+
+# Attributes that leave the function of a module unchanged.
+_IGNORED_ATTRIBUTES = ("training", "forward", "expert_shapes", "trainable_names")
+
+
+def _describe_value(value: object) -> object:
+    if isinstance(value, functools.partial):
+        return _describe_value([value.func, value.args, sorted(value.keywords.items())])
+    if isinstance(value, list | tuple):
+        return [_describe_value(each) for each in value]
+    if isinstance(value, int | float | str | None):
+        return float(value) if isinstance(value, int) else value
+    if isinstance(value, torch.Tensor):
+        return value.tolist()
+    return getattr(value, "__qualname__", type(value).__qualname__)
+
+
+def describe_function(module: Any) -> str:
+    """Returns the classes and the public attributes of the experts `module` and its activation.
+    Flags that are off are omitted, since releases of Transformers add such flags."""
+
+    def describe_attributes(each: Any) -> list[object]:
+        return [
+            (name, _describe_value(value))
+            for name, value in sorted(vars(each).items())
+            if not name.startswith("_") and name not in _IGNORED_ATTRIBUTES and value is not False
+        ]
+
+    modules = module.named_modules()
+    return repr([(name, type(each).__name__, describe_attributes(each)) for name, each in modules])
 
 
 def _project_rows(

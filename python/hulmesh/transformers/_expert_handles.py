@@ -3,6 +3,7 @@
 PyTorch has no read-only tensors, and a write to a copy would be lost without an error.
 """
 
+import dataclasses
 from typing import Any, NoReturn, Self
 
 import torch
@@ -19,16 +20,24 @@ from hulmesh.transformers._weights import (
 
 # These reach a tensor's memory without an operator.
 _ALIASING_METHODS = {
-    torch.Tensor.__array__,
-    torch.Tensor.__dlpack__,
-    torch.Tensor.apply_,
-    torch.Tensor.data_ptr,
-    torch.Tensor.numpy,
-    torch.Tensor.share_memory_,
-    torch.Tensor.storage,
-    torch.Tensor.untyped_storage,
+    getattr(torch.Tensor, name, None)
+    for name in (
+        *("__array__", "__dlpack__", "_typed_storage", "apply_", "const_data_ptr", "data_ptr"),
+        *("map2_", "map_", "numpy", "share_memory_", "storage", "untyped_storage"),
+    )
 }
+# These take only a dtype and a backend from their tensor, without an operator.
+_FACTORY_METHODS = {torch.Tensor.new, torch.Tensor.new_tensor}
 _COPY_OPERATORS = (torch.ops.aten.clone.default, torch.ops.aten._to_copy.default)
+HANDLE_ATTRIBUTES = ("_source", "_is_in_model")
+
+
+@dataclasses.dataclass
+class _Binding:
+    """The views of a parameter follow the store until they get a `tensor` of their own."""
+
+    tensor: torch.Tensor | None = None
+    is_replaced: bool = False  # A write would not reach the parameter.
 
 
 class ExpertStore:
@@ -42,6 +51,17 @@ class ExpertStore:
         self.served: dict[ExpertKey, ExpertWeights] = {}
         self.staged: dict[ExpertKey, ExpertWeights] | None = None
         self.is_private = False
+        self._bindings: dict[tuple[ExpertKey, str], _Binding] = {}
+
+    def get_binding(self, key: ExpertKey, name: str) -> _Binding:
+        return self._bindings.setdefault((key, name), _Binding())
+
+    def release_views(
+        self, key: ExpertKey, name: str, tensor: torch.Tensor, is_replaced: bool
+    ) -> None:
+        """Makes all existing handles of a parameter views of `tensor`."""
+        binding = self._bindings.pop((key, name), _Binding())
+        binding.tensor, binding.is_replaced = tensor, is_replaced
 
     def get_tensor(self, key: ExpertKey, name: str, is_write: bool) -> torch.Tensor:
         staged, weights = self.staged, self.served.get(key)
@@ -70,6 +90,7 @@ class ExpertHandle(torch.Tensor):
     """A read returns a copy, a view returns another handle, and a write needs an open update."""
 
     _source: "_Source"
+    _is_in_model = False  # It is an expert's parameter, and no view of one.
 
     def __new__(cls, source: "_Source", view: torch.Tensor) -> Self:
         # `other.data = handle` would give `other` a null pointer. It raises for the meta backend,
@@ -94,8 +115,11 @@ class ExpertHandle(torch.Tensor):
     def __torch_function__(
         cls, function: Any, types: Any, arguments: Any = (), options: Any = None
     ) -> Any:
-        if function in _ALIASING_METHODS and isinstance(arguments[0], cls):
-            arguments[0]._reject_alias()
+        if function in _ALIASING_METHODS:
+            leaves = tree_leaves((arguments, options))
+            next(each for each in leaves if isinstance(each, cls))._reject_alias()
+        if function in _FACTORY_METHODS and isinstance(arguments[0], cls):
+            arguments = (arguments[0].new_empty(0), *arguments[1:])
         with torch._C.DisableTorchFunctionSubclass():
             return function(*arguments, **(options or {}))
 
@@ -114,13 +138,16 @@ class ExpertHandle(torch.Tensor):
         handles = {id(each): each for each in tree_leaves(values) if isinstance(each, cls)}
         if torch.Tag.inplace_view in function.tags or schema.name == "aten::set_":
             next(iter(handles.values()))._reject_alias()
-        written_ids = set(
-            handles
-        )  # A collective declares no write, and may write after it returns.
+        # A collective declares no write, and may write after it returns.
+        written_ids = set(handles)
         if function.namespace != "c10d":
             aliased = (each for each in schema.arguments if each.alias_info is not None)
             written = [values.get(each.name) for each in aliased if each.alias_info.is_write]
             written_ids &= set(map(id, tree_leaves(written)))
+        # An operator with such an operand writes nothing, and raises nothing.
+        if written_ids and any(getattr(each, "is_meta", False) for each in tree_leaves(values)):
+            source = handles[min(written_ids)]._source
+            raise InvalidArgument(f"{function} writes to {source}, with an operand on device=meta")
         views = {id_: each._resolve_view(id_ in written_ids) for id_, each in handles.items()}
         # Other schemas omit writes too, as that of `batch_norm` does, so a reader gets a copy.
         is_reader = function.is_view or function in _COPY_OPERATORS
@@ -139,7 +166,8 @@ class ExpertHandle(torch.Tensor):
                 if torch._C._is_alias_of(output, operands[id_]):
                     if id_ in written_ids:
                         return handle
-                    if id_ in copied_ids:
+                    # A handle has only a dtype, a shape, strides and an offset.
+                    if id_ in copied_ids or output.is_conj() or output.is_neg() or output.is_nested:
                         handle._reject_alias()
                     return handle._create_view(output)
             return output
@@ -166,14 +194,23 @@ class ExpertHandle(torch.Tensor):
 
     @data.setter
     def data(self, value: torch.Tensor) -> None:
+        """Copies `value`. As in PyTorch, earlier views keep the replaced values."""
         if self.is_same_view(value):
             return
+        if not self._is_in_model:
+            raise InvalidArgument(
+                f"an assignment to the data of a view of {self._source} would not change the "
+                "expert; use copy_()"
+            )
         if (value.shape, value.dtype) != (self.shape, self.dtype):
             raise InvalidArgument(
                 f"{self._source} has shape={list(self.shape)} and dtype={self.dtype}, and cannot "
                 f"take {list(value.shape)} and {value.dtype}; only parallelize(dtype=) converts it"
             )
+        source, replaced_values = self._source, self.detach().clone()
         self.detach().copy_(value.detach())
+        source.store.release_views(source.key, source.name, replaced_values, is_replaced=True)
+        self._source = _Source(source.store, source.key, source.name)
 
     def is_same_view(self, other: object) -> bool:
         def describe_view(each: Any) -> tuple[Any, ...]:
@@ -220,11 +257,17 @@ class _Source:
 
     def __init__(self, store: ExpertStore, key: ExpertKey, name: str) -> None:
         self.store, self.key, self.name = store, key, name
-        tensor = store.served[key][name]
+        self._binding, tensor = store.get_binding(key, name), store.served[key][name]
         self.dtype, self.device, self.shape = tensor.dtype, tensor.device, tensor.shape
 
     def get_tensor(self, is_write: bool) -> torch.Tensor:
-        tensor = self.store.get_tensor(self.key, self.name, is_write)
+        if is_write and self._binding.is_replaced:
+            raise InvalidArgument(
+                f"{self} has been assigned since this view was taken, so a write would not reach "
+                "it; take a new view of the parameter"
+            )
+        if (tensor := self._binding.tensor) is None:
+            tensor = self.store.get_tensor(self.key, self.name, is_write)
         layout = (tensor.dtype, tensor.device, tensor.shape, tensor.storage_offset())
         if layout != (self.dtype, self.device, self.shape, 0) or not tensor.is_contiguous():
             raise InvalidArgument(f"{self} has been converted since this view was taken")

@@ -9,7 +9,7 @@ import torch
 
 from hulmesh._arrays import reject_tangent
 from hulmesh.errors import InvalidArgument
-from hulmesh.transformers._expert_handles import ExpertHandle
+from hulmesh.transformers._expert_handles import HANDLE_ATTRIBUTES, ExpertHandle
 from hulmesh.transformers._weights import ExpertWeights, is_sharded
 
 _all_experts: "weakref.WeakSet[ExpertParameters]" = weakref.WeakSet()
@@ -66,6 +66,8 @@ class ExpertParameters(torch.nn.ParameterDict):
         fixed = self.__dict__["_parameters"] = _FixedParameters(sorted(handles.items()))
         # A caller's `swap_tensors` would lose its write. It raises for a weakly referenced tensor.
         fixed.__dict__.update({name: weakref.ref(each) for name, each in handles.items()})
+        for handle in handles.values():
+            vars(handle)["_is_in_model"] = True
         _all_experts.add(self)
 
     def get_weights(self) -> dict[str, Any]:
@@ -82,7 +84,9 @@ class ExpertParameters(torch.nn.ParameterDict):
             parameter = torch.nn.Parameter(weights[name], handle.requires_grad)
             parameter.grad = handle.grad
             attributes = vars(handle).items()
-            vars(parameter).update((key, each) for key, each in attributes if key != "_source")
+            vars(parameter).update(
+                (key, each) for key, each in attributes if key not in HANDLE_ATTRIBUTES
+            )
             if handle.requires_grad and handle._use_count() > 1:  # An autograd graph may have it.
                 node = torch.autograd.graph.get_gradient_edge(handle).node
                 node.register_prehook(_reject_earlier_graph)

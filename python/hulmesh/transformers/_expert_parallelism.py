@@ -8,7 +8,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import torch
 
@@ -80,6 +80,12 @@ class ExpertParallelism:
 
     def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
         self.close(wait=not is_failure(exception))
+
+    def __reduce__(self) -> NoReturn:
+        raise InvalidArgument(
+            "a parallelized model cannot be copied or pickled, since other processes have most of "
+            "its experts; copy it before parallelize, or save its state_dict()"
+        )
 
     @property
     def client(self) -> Client:

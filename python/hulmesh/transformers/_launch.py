@@ -13,6 +13,10 @@ from hulmesh import _native
 from hulmesh._cluster_directory import ClusterDirectory
 from hulmesh._model_cluster import start_model_cluster
 from hulmesh._rank_group import RankGroup
+from hulmesh.errors import InvalidArgument
+from hulmesh.transformers._weights import get_expert_shapes, get_hidden_size
+
+_TOP_K_NAMES = ("top_k_experts", "num_experts_per_tok", "moe_topk")
 
 
 def get_rank_and_size(group: Any) -> tuple[int, int]:
@@ -21,14 +25,26 @@ def get_rank_and_size(group: Any) -> tuple[int, int]:
     return int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
 
 
+def _get_layer_flags(module: Any) -> dict[str, int]:
+    values = (getattr(module.config, name, None) for name in _TOP_K_NAMES)
+    if (top_k := next((each for each in values if isinstance(each, int)), None)) is None:
+        raise InvalidArgument(
+            f"{type(module.config).__name__} has none of {list(_TOP_K_NAMES)}; set "
+            "config.num_experts_per_tok to the number of experts that a token selects"
+        )
+    expert_count = get_expert_shapes(module)["down_proj"][0]
+    return {"experts": expert_count, "top_k": top_k, "hidden": get_hidden_size(module)}
+
+
 def get_cluster_flags(modules: list[Any]) -> dict[str, int]:
-    config, shape = modules[0].config, modules[0].expert_shapes["down_proj"]
-    return {
-        "experts": shape[0],
-        "top_k": getattr(config, "top_k_experts", None) or config.num_experts_per_tok,
-        "hidden": shape[2 if modules[0].is_transposed else 1],
-        "layers": len(modules),
-    }
+    flags = _get_layer_flags(modules[0])
+    for layer, other_flags in enumerate(map(_get_layer_flags, modules)):
+        if other_flags != flags:
+            raise InvalidArgument(
+                f"MoE layer {layer} has {other_flags}, and layer 0 has {flags}; a cluster needs "
+                "equal values in all layers"
+            )
+    return flags | {"layers": len(modules)}
 
 
 def _is_process_group(group: Any) -> bool:

@@ -165,7 +165,9 @@ class LocalExperts:
         """Follows `fix_placement`. May be repeated after an exception."""
         for key, expert in self._get_experts().items():
             expert.replace_handles(self.store.served[key])
-            self.store.served[key] = expert._parameters  # Earlier views follow the parameters.
+            for name, parameter in expert._parameters.items():
+                self.store.release_views(key, name, parameter.detach(), is_replaced=False)
+            self.store.served[key] = expert._parameters  # A conversion frees the old tensors.
         for module in self.modules:
             module.local_experts.convert_experts = None
         self.has_handles = False

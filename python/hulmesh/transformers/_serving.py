@@ -120,6 +120,7 @@ class ServingState:
         weights = self._experts.weights
         with self._experts.hold_experts():
             old_version, self._candidate = weights.version, weights.version
+            is_prepared = False
             try:
                 with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
                     barrier_index, step = self._begin_update(scope)
@@ -127,8 +128,11 @@ class ServingState:
                         yield
                     changed = self._experts.take_staged_experts()
                     self._prepare_version(changed, step)
-            except Exception as error:
-                if not isinstance(error, OutcomeUnknown):  # Else the others may have committed.
+                    is_prepared = True  # The end of `scope` takes the commit step.
+            except BaseException as error:
+                # After any other exception, the others may have committed these files.
+                cause = error.__cause__ if isinstance(error, IterationFailed) else None
+                if not is_prepared or isinstance(cause, StepFailed):
                     weights.delete_version(self._candidate)
                 raise
             if self._candidate.name != old_version.name:

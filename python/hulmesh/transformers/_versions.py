@@ -1,5 +1,6 @@
 """Identifies the weights of the experts by their digests, and stores updated ones in files."""
 
+import contextlib
 import dataclasses
 import functools
 import hashlib
@@ -26,6 +27,7 @@ from hulmesh._model_identity import (
     verify_digest,
 )
 from hulmesh.errors import Error, InvalidArgument
+from hulmesh.transformers._expert_function import describe_function
 from hulmesh.transformers._weights import WeightSource
 
 _HASHING_BATCH_SIZE = 2 * HASHING_THREAD_COUNT  # Experts.
@@ -58,14 +60,24 @@ def _format_file_name(digest: str, step: int) -> str:
     return f"{digest}-{step}.safetensors"
 
 
+def _sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 @dataclasses.dataclass(frozen=True)
 class Version:
-    """`digests` is the manifest: it lists the experts that differ from those of `base_id`.
+    """`digests` is the manifest: it lists the experts that differ from the initial ones.
 
+    `weights_id` names the initial weights, and `base_id` also the function that they belong to.
     `step` is that of the update, and `expert_steps` has the one that wrote each expert. A file's
     name includes it, so a process that deletes old files late cannot hit those of a later update.
     """
 
+    weights_id: str
     base_id: str
     digests: Digests
     step: int = 0
@@ -79,20 +91,25 @@ class Version:
             key: self.expert_steps[key] if each == self.digests.get(key) else step
             for key, each in entries.items()
         }
-        return Version(self.base_id, entries, step, steps, self.update_count + 1)
+        return Version(self.weights_id, self.base_id, entries, step, steps, self.update_count + 1)
 
     @functools.cached_property
     def name(self) -> str:
-        return hash_manifest(self.base_id, self.digests)
+        return hash_manifest(self.weights_id, self.digests)
 
     @property
     def model_id(self) -> str:
         return f"{self.base_id}@{self.name}" if self.digests else self.base_id
 
+    def encode_manifest(self) -> bytes:
+        entries = [(*key, each, self.expert_steps[key]) for key, each in self.digests.items()]
+        return json.dumps([self.step, self.update_count, sorted(entries)]).encode()
+
     def get_file_name(self, key: ExpertKey | None = None) -> str:
-        """Returns that of the manifest without `key`."""
+        """Returns that of the manifest without `key`. Each name has a hash of the file's content,
+        so no write changes a file, although each cluster numbers its steps anew."""
         if key is None:
-            return f"{self.name}-{self.step}.json"
+            return f"{self.name}-{hashlib.sha256(self.encode_manifest()).hexdigest()[:16]}.json"
         return _format_file_name(self.digests[key], self.expert_steps[key])
 
     def list_file_names(self) -> set[str]:
@@ -109,28 +126,47 @@ class VersionDirectory:
     def create(cls, path: str | os.PathLike[str]) -> Self:
         try:
             Path(path).mkdir(parents=True, exist_ok=True)
+            # Another process may have created any of them, and not yet synced its entry.
+            directory = Path(path).resolve()
+            while not os.path.ismount(directory):
+                directory = directory.parent
+                with contextlib.suppress(PermissionError):  # Then it is older than this job.
+                    _sync_directory(directory)
         except OSError as error:
             raise InvalidArgument(f"version_directory={path} cannot be created: {error}") from None
         return cls(Path(path).absolute())
 
-    def read_version(self, base_id: str, name: str) -> Version:
-        if name == (initial := Version(base_id, {})).name:
+    def read_version(self, initial: Version, name: str) -> Version:
+        """Several updates may have reached this version. Prefers the latest whose files exist."""
+        if name == initial.name:
             return initial
-        paths = sorted(self._path.glob("*.json"), key=lambda each: each.stat().st_mtime_ns)
-        latest_paths = {each.stem.partition("-")[0]: each for each in paths}
-        if name not in latest_paths:
+        file_names = self.list_file_names()
+        manifests = {each: each.partition("-")[0] for each in file_names if each.endswith(".json")}
+        paths = [self._path / each for each in manifests if manifests[each] == name]
+        if not paths:
+            names = sorted(set(manifests.values()))
             raise InvalidArgument(
-                f"version={name!r} is absent; {self._path} has the versions {list(latest_paths)}"
+                f"version={name!r} is absent; {self._path} has the versions {names}"
             )
+        paths.sort(key=lambda each: each.stat().st_mtime_ns, reverse=True)
+        for path in paths:
+            version = self._read_manifest(initial, name, path)
+            if file_names.issuperset(map(version.get_file_name, version.digests)):
+                return version
+        return self._read_manifest(initial, name, paths[0])  # The process may need no absent file.
+
+    def _read_manifest(self, initial: Version, name: str, path: Path) -> Version:
         try:
-            step, update_count, entries = json.loads(latest_paths[name].read_bytes())
+            step, update_count, entries = json.loads(path.read_bytes())
             digests = {(layer, expert): digest for layer, expert, digest, _ in entries}
             steps = {(layer, expert): each for layer, expert, _, each in entries}
         except (OSError, TypeError, ValueError) as error:
-            raise InvalidArgument(f"{latest_paths[name]} cannot be read: {error}") from None
-        version = Version(base_id, digests, step, steps, update_count)
+            raise InvalidArgument(f"{path} cannot be read: {error}") from None
+        version = Version(initial.weights_id, initial.base_id, digests, step, steps, update_count)
         if version.name != name:
-            raise InvalidArgument(f"version={name!r} is no update of model_id={base_id!r}")
+            raise InvalidArgument(
+                f"version={name!r} is no update of model_id={initial.weights_id!r}"
+            )
         return version
 
     def read_expert(self, version: Version, key: ExpertKey) -> ExpertWeights:
@@ -147,14 +183,8 @@ class VersionDirectory:
 
     def write_manifest(self, version: Version) -> None:
         """Also makes the names of this process's earlier files durable."""
-        entries = [(*key, each, version.expert_steps[key]) for key, each in version.digests.items()]
-        content = json.dumps([version.step, version.update_count, entries])
-        self._write_file(version.get_file_name(), content.encode())
-        descriptor = os.open(self._path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        self._write_file(version.get_file_name(), version.encode_manifest())
+        _sync_directory(self._path)
 
     def list_file_names(self) -> set[str]:
         return {each.name for each in self._path.iterdir()}
@@ -248,12 +278,15 @@ def open_versioned_weights(
         raise InvalidArgument(f"version={version_name!r} needs a version_directory")
     directory = None if directory_path is None else VersionDirectory.create(directory_path)
     digests: Digests = {}
-    if not model_id:
+    weights_id = model_id
+    if not weights_id:
         expert_count = modules[0].expert_shapes["down_proj"][0]
         keys = list(itertools.product(range(len(modules)), range(expert_count)))
         digests = _compute_source_digests(source, keys, store)
-        model_id = derive_model_id(modules[0].config.model_type, digests)
-    version = Version(model_id, {})
+        weights_id = derive_model_id(modules[0].config.model_type, digests)
+    function_description = repr([weights_id, *map(describe_function, modules)])
+    base_id = model_id or derive_model_id(modules[0].config.model_type, {}, function_description)
+    version = Version(weights_id, base_id, {})
     if directory is not None and version_name is not None:
-        version = directory.read_version(model_id, version_name)
+        version = directory.read_version(version, version_name)
     return VersionedWeights(source, digests, version, directory)

@@ -18,7 +18,6 @@ from transformers.core_model_loading import WeightRenaming
 from hulmesh._model_identity import ExpertKey, ExpertWeights, format_key
 from hulmesh.errors import Error, InvalidArgument
 
-_PARAMETER_NAMES = ("gate_up_proj", "up_proj", "down_proj")
 # The tensors that make up a parameter in checkpoints that store each expert by itself.
 _PART_NAMES: dict[str, list[tuple[str, ...]]] = {
     "gate_up_proj": [("gate_proj", "up_proj"), ("w1", "w3")],
@@ -71,18 +70,21 @@ def is_sharded(value: object) -> bool:
     return isinstance(value, torch.Tensor) and hasattr(value, "placements")
 
 
+def get_expert_shapes(module: Any) -> dict[str, torch.Size]:
+    """Returns the shapes of the parameters of the experts `module`, also after their removal."""
+    shapes = {name: each.shape for name, each in module.named_parameters(recurse=False)}
+    return getattr(module, "expert_shapes", shapes)
+
+
+def get_hidden_size(module: Any) -> int:
+    return get_expert_shapes(module)["down_proj"][2 if module.is_transposed else 1]
+
+
 def remove_expert_weights(module: Any) -> dict[str, torch.Tensor]:
     """Deletes the parameters of `module`, records their shapes and the trainable ones in it, and
     returns them."""
     parameters = dict(module.named_parameters(recurse=False))
-    if unknown_names := [each for each in parameters if not each.startswith(_PARAMETER_NAMES)]:
-        raise InvalidArgument(f"{type(module).__name__} has unsupported parameters {unknown_names}")
-    if "down_proj" not in parameters or any(map(is_sharded, parameters.values())):
-        raise InvalidArgument(
-            f"the parameters of {type(module).__name__} are sharded or replaced; call parallelize "
-            "before FSDP or another wrapper"
-        )
-    module.expert_shapes = {name: parameter.shape for name, parameter in parameters.items()}
+    module.expert_shapes = get_expert_shapes(module)
     module.trainable_names = {name for name, each in parameters.items() if each.requires_grad}
     for name in parameters:
         delattr(module, name)
@@ -105,7 +107,11 @@ def load_model_without_experts(checkpoint: str | os.PathLike[str], dtype: torch.
 
     def initialize_model(self: Any, *arguments: Any, **options: Any) -> None:
         model_class.__init__(self, *arguments, **options)
-        for module in find_experts_modules(self).values():
+        # Transformers ties these after it has loaded the weights.
+        tied_names = [each for pair in self.all_tied_weights_keys.items() for each in pair]
+        for name, module in find_experts_modules(self).items():
+            if any(each.startswith(f"{name}.") for each in tied_names):
+                raise InvalidArgument(f"{name} has tied weights; load the model and untie them")
             remove_expert_weights(module)
             module._is_hf_initialized = True
         ignored_keys = {*(self._keys_to_ignore_on_load_unexpected or ()), _EXPERT_KEY_PATTERN}

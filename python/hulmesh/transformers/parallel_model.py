@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
 
 from hulmesh._devices import resolve_device
 from hulmesh._model_cluster import check_settings
@@ -24,6 +23,7 @@ from hulmesh.transformers._launch import (
     start_cluster,
 )
 from hulmesh.transformers._local_experts import LocalExperts
+from hulmesh.transformers._model_checks import DTYPES, IMPLEMENTATION_NAME, check_model, copy_config
 from hulmesh.transformers._processes import read_rank_experts
 from hulmesh.transformers._saving import guard_loading, guard_saving
 from hulmesh.transformers._stale_optimizers import find_parameter_optimizers, guard_steps
@@ -40,27 +40,8 @@ from hulmesh.transformers._weights import (
 )
 from hulmesh.transformers._wrappers import check_adapters, guard_conversion
 
-_IMPLEMENTATION_NAME = "hulmesh"
 # In seconds. A cluster that does not answer the first request for longer is probably stopped.
 _MAX_FIRST_OUTAGE = 30
-_DTYPES = (torch.bfloat16, torch.float16, torch.float32, torch.float64)
-
-
-def _run_layer(module: Any, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor) -> Any:
-    return module.run_on_cluster(x, ids, weights)
-
-
-ALL_EXPERTS_FUNCTIONS.register(_IMPLEMENTATION_NAME, _run_layer)
-
-
-def _check_model(model: Any, modules: dict[str, Any]) -> None:
-    if not modules or hasattr(model, "expert_parallelism"):
-        raise InvalidArgument(
-            f"{type(model).__name__} is already parallelized, or has no module that uses "
-            "Transformers' experts implementations"
-        )
-    if adapted_names := [name for name in modules if name.endswith(".base_layer")]:
-        raise InvalidArgument(f"{adapted_names[0]} has an adapter; merge it before parallelize")
 
 
 def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, size: int) -> None:
@@ -68,6 +49,7 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, 
     parallelism._gradients = ExpertGradients(model, experts.modules, group, size)
     for layer, module in enumerate(experts.modules):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
+        module.config = copy_config(module, IMPLEMENTATION_NAME)
     guard_conversion(model, experts.check_conversion)
     guard_loading(model, parallelism.update_experts)
     guard_saving(
@@ -76,7 +58,6 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, 
         size > 1,
         parallelism._may_have_trained_experts,
     )
-    model.set_experts_implementation(_IMPLEMENTATION_NAME)
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
     for module in {model, model.base_model}:
         module.register_forward_pre_hook(parallelism._begin_pass, prepend=True)
@@ -131,20 +112,22 @@ def parallelize(
             in `connect`. Collective passes and calls stay durable. A pass of four layers then took
             29 ms instead of 41 (journal/layer-alignment.md). It is not the default, since no result
             can be fetched after a crash; pass it unless you fetch results.
-        model_id: Identifies the experts' weights; by default a hash of all of them. Processes of a
-            process group that read the same files divide that work, and any other reads them all.
+        model_id: Identifies the experts' weights; by default a hash of all of them and of the
+            activation. Processes of a process group that read the same files divide that work, and
+            any other reads them all.
         timeout: Seconds for the other processes to load their experts, for each layer, and for an
             absent machine to return before its process counts as dead.
     """
-    if dtype not in (None, *_DTYPES):
-        raise InvalidArgument(f"dtype={dtype!r} is not one of {list(_DTYPES)}")
+    if dtype not in (None, *DTYPES):
+        raise InvalidArgument(f"dtype={dtype!r} is not one of {list(DTYPES)}")
     if isinstance(model, str | os.PathLike):
         checkpoint, model = model, load_model_without_experts(model, dtype or torch.bfloat16)
         # Transformers loads the directory's adapter too, and does not merge it.
         for name, module in find_experts_modules(model).items():
             check_adapters(model, name, module, merged_adapters={})
-    _check_model(model, find_experts_modules(model))
+    check_model(model, find_experts_modules(model))
     modules = list(find_experts_modules(model).values())
+    flags = get_cluster_flags(modules)
     if group is None and torch.distributed.is_initialized():
         group = torch.distributed.group.WORLD
     rank, size = get_rank_and_size(group)
@@ -177,7 +160,6 @@ def parallelize(
             undo.callback(delattr, module, "local_experts")
         parallelism = ExpertParallelism(model, experts, lockstep, timeout)
         undo.callback(parallelism.close, wait=False)
-        flags = get_cluster_flags(modules)
         state_dir = state_dir or start_cluster(parallelism._cleanup, flags, group, size, replicas)
         with connect(state_dir, timeout=timeout) as observer:
             check_settings(observer.settings, flags)
