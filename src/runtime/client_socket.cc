@@ -4,6 +4,7 @@
 
 #include "base/backlog_copy.h"
 #include "protocol/client_messages.h"
+#include "runtime/memory_floor.h"
 
 namespace hulmesh {
 namespace {
@@ -22,7 +23,9 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
   const bool is_first_read = !std::exchange(has_received_, true);
   if (is_first_read) {
     try {
-      shared_ = SharedStream::Accept(GetDescriptor().Get());
+      std::unique_ptr<SharedStream> shared = SharedStream::Accept(GetDescriptor().Get());
+      if (shared) RequireFreeMemory(kThreadFloorBytes, "mapping the client's rings");
+      shared_ = std::move(shared);
     } catch (const IoError& error) {
       EndWithError(error);
       return 0;

@@ -26,6 +26,7 @@
 #include "runtime/client_server.h"
 #include "runtime/data_thread.h"
 #include "runtime/file_disk.h"
+#include "runtime/memory_floor.h"
 #include "runtime/memory_trimmer.h"
 #include "runtime/polling_policy.h"
 
@@ -410,6 +411,7 @@ void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& confi
     SpliceSender::ReleaseChunksEarly();
   }
   Daemon daemon(state_directory, config, machine, contention);
+  RequireFreeMemory((2 + config.GetPlaneCount()) * kThreadFloorBytes, "its start");
   barrier.WaitForOthers(node_count * kStartWaitPerNode);
   try {
     while (true) daemon.RunRound();

@@ -1,6 +1,7 @@
 #include "runtime/memory_trimmer.h"
 
 #include <malloc.h>
+#include <sys/resource.h>
 
 #include "base/chunk_pool.h"
 
@@ -21,6 +22,9 @@ MemoryTrimmer::MemoryTrimmer(Scope scope) : scope_(scope) {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
   mallopt(M_TOP_PAD, 1 << 20);
+  // A thread's first allocation would reserve 64 MiB of the address space, without admission.
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+    mallopt(M_ARENA_MAX, 1);
   // NOLINTEND(concurrency-mt-unsafe)
 }
 

@@ -1,6 +1,8 @@
 """Steps at the limit of their nodes' memory either commit or fail with NO_CAPACITY."""
 
+import itertools
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,8 +15,16 @@ from memory_limits import (
     limit_memory,
     limit_process_memory,
     list_node_processes,
+    read_memory_bytes,
 )
-from python_support import assert_results_equal, make_batch, start_small_cluster
+from python_support import (
+    assert_results_equal,
+    list_hosted_experts,
+    make_batch,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
 
 
 def test_steps_that_fit_only_singly_kill_no_node():
@@ -129,3 +139,32 @@ def test_refused_step_kills_no_node_of_a_shared_control_group():
             with pytest.raises(hulmesh.StepFailed, match="bytes of memory"):
                 client.exchange(batches)
         assert all(map(is_running, process_ids))
+
+
+def test_node_survives_a_hot_expert_under_the_lowest_limit_at_which_it_starts(hulmesh_path):
+    flags = {"experts": 64, "hidden": 4096, "link_rate": "400Mbit", "data_threads": 1}
+    with start_small_cluster(allow_faults=True, fsync=False, **flags) as cluster:
+        idle_bytes = read_memory_bytes(list_node_processes(cluster)[7], "VmData")
+        cluster.inject_fault("kill", machine=7)
+        wait_for_member_count(cluster, 7)
+        command = [hulmesh_path, "node", "--state-dir", cluster.state_dir, "--machine", "7"]
+        for limit in itertools.count(idle_bytes, 2 << 20):
+            node = subprocess.Popen(["prlimit", f"--data={limit}", *command])
+            wait_until(
+                lambda node=node: (
+                    node.poll() is not None or not cluster.get_status()["dead_machines"]
+                )
+            )
+            if node.poll() is None:
+                break
+        try:
+            with cluster.connect(range(7), timeout=300) as client:
+                x, topk_idx, weights = make_batch(client.settings, 100)
+                topk_idx[:] = list_hosted_experts(client, 7)[:4]
+                batches = dict.fromkeys(client.ranks, (x, topk_idx, weights))
+                for step in [client.submit(batches, copy=False) for _ in range(20)]:
+                    step.result()
+            assert node.poll() is None
+        finally:
+            node.kill()
+            node.wait()
