@@ -105,18 +105,18 @@ def test_pipelined_steps_to_one_machine_wait_for_its_memory():
 
 def test_two_call_step_waits_for_the_memory_of_relays_at_a_slow_link():
     flags = {"experts": 8, "top_k": 1, "hidden": 4096, "expert_mode": "client", "fsync": False}
-    flags |= {"link_rate": "2Gbit", "compression": "off", "allow_faults": True, "copies": 1}
+    flags |= {"link_rate": "1Gbit", "compression": "off", "allow_faults": True, "data_threads": 1}
     with (
         start_small_cluster(None, topology="mesh:8x1x1", **flags) as cluster,
         cluster.connect(timeout=300) as client,
     ):
-        x, topk_idx, weights = make_batch(client.settings, 2000)
+        x, topk_idx, weights = make_batch(client.settings, 2500)
         batches = {
             rank: (x, np.full_like(topk_idx, 5 + rank), np.ones_like(weights)) for rank in range(3)
         }
         for process_id in list_node_processes(cluster)[3:5]:
             limit_process_memory(process_id, 24)
-        cluster.inject_fault("slow_link", machine=3, direction="+x", fraction=0.1)
+        cluster.inject_fault("slow_link", machine=4, direction="-x", fraction=0.1, one_way=True)
         handle = client.dispatch(batches)
         result = client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)
         assert result.lost_ranks == []
@@ -125,17 +125,17 @@ def test_two_call_step_waits_for_the_memory_of_relays_at_a_slow_link():
 
 
 def test_refused_step_kills_no_node_of_a_shared_control_group():
-    flags = {"hidden": 4096, "data_threads": 1, "fsync": False}
+    flags = {"hidden": 4096, "layers": 1, "data_threads": 1}
     with (
-        create_control_group(400) as add_process,
+        create_control_group(530) as add_process,
         start_small_cluster(**flags) as cluster,
         cluster.connect() as client,
     ):
         process_ids = list_node_processes(cluster)
         for process_id in process_ids:
             add_process(process_id)
-        batches = dict.fromkeys(client.ranks, make_batch(client.settings, 8000))
-        for _ in range(3):
+        batches = dict.fromkeys(client.ranks, make_batch(client.settings, 12000))
+        for _ in range(5):
             with pytest.raises(hulmesh.StepFailed, match="bytes of memory"):
                 client.exchange(batches)
         assert all(map(is_running, process_ids))
