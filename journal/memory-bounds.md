@@ -47,7 +47,8 @@ Real processes, one run each. Seven ranks send 70,000 tokens of hidden size 4096
 | 100, pipelined | 14, 253 | 14, 37 |
 
 With 20 such steps and a limit on its address space, the node completed all with 24, 16, 12 and 8 MiB to spare, in 2.3 to 3.0 s. It exited with 4 MiB, since a pool maps twice its region of 2 MiB.
-So a node starts only with 16 MiB to spare, and 8 more for each data thread, and refuses a client whose rings would leave it under 8.
+A node that started with 17 MiB to spare still exited in 2 of 11 runs, as the holder of a copy: its disk's backlog may reach 8 MiB, and each source then sends another 16.
+So a holder admits the rows that arrive during a backlog. A node starts only with 24 MiB to spare, and 8 more for each data thread, and refuses a client whose rings would leave it under 8.
 
 ## Time
 

@@ -296,6 +296,10 @@ std::size_t StorageAdapter::GetUnreadBytes(ConnectionId connection) const {
   return node_.environment.GetUnreadBytes(connection);
 }
 
+bool StorageAdapter::HasBacklogMemory(std::size_t byte_count) {
+  return node_.backlog_limit.HasSpace(byte_count);
+}
+
 void StorageAdapter::SendEtcdRequest(const EtcdRequest& request) {
   node_.environment.SendEtcdRequest(request);
 }

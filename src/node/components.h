@@ -57,6 +57,7 @@ class StorageAdapter final : public StorageEnvironment {
                        const BackupBlock& block) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
+  [[nodiscard]] bool HasBacklogMemory(std::size_t byte_count) override;
   void SendEtcdRequest(const EtcdRequest& request) override;
   void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                          ByteView message) override;
@@ -137,6 +138,7 @@ struct NodeComponents {
   ControlPlane control;
   std::unique_ptr<ResultStore> store;
   MemoryAdmission memory;
+  BufferLimit backlog_limit{memory, now, /*sharing_count=*/1};
   NodeShards shards;
   Exchange exchange;
   JobService jobs;

@@ -411,7 +411,8 @@ void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& confi
     SpliceSender::ReleaseChunksEarly();
   }
   Daemon daemon(state_directory, config, machine, contention);
-  RequireFreeMemory((2 + config.GetPlaneCount()) * kThreadFloorBytes, "its start");
+  RequireFreeMemory((2 + config.GetPlaneCount()) * kThreadFloorBytes + kMaxUnwrittenBytes,
+                    "its start");
   barrier.WaitForOthers(node_count * kStartWaitPerNode);
   try {
     while (true) daemon.RunRound();

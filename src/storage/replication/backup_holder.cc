@@ -11,6 +11,8 @@ namespace {
 // A rank that is later than this must not make the others look late.
 constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
 constexpr std::uint64_t kMinCreditBytes = kBackupWindowBytes / 8;
+// A refusal repeats the whole copy, so a backlog takes this much whatever the memory.
+constexpr std::size_t kMinBacklogBytes = 1 << 20;
 constexpr Duration kBacklogReportInterval = kSlowSyncTime / 4;
 
 std::uint32_t CountMilliseconds(Duration duration) {
@@ -103,6 +105,7 @@ void BackupHolder::StoreRow(MachineId rank, const BackupRow& message) {
   Require<CorruptData>(copy->stored_row_count < copy->row_count,
                        "the backup of rank={} has more than row_count={} rows", rank,
                        copy->row_count);
+  if (!AdmitRows(*copy, message.id, message.row.bytes.size())) return;
   if (!store_.AppendRow(copy->number.value(), message.row)) return RefuseCopy(*copy, message.id);
   copy->AddToken(message.row.token_index);
   SealIfComplete(*copy, message.id);
@@ -119,6 +122,7 @@ void BackupHolder::HandleBlock(MachineId rank, const BackupBlock& message) {
     for (const StoredRow& row : rows) StoreRow(rank, {message.id, message.row_count, row});
     return;
   }
+  if (!AdmitRows(*copy, message.id, message.rows->GetRecords().size())) return;
   if (!store_.AppendBlock(copy->number.value(), *message.rows))
     return RefuseCopy(*copy, message.id);
   for (const StoredRow& row : rows) copy->AddToken(row.token_index);
@@ -222,9 +226,24 @@ void BackupHolder::AddCredit(MachineId rank, std::uint64_t byte_count) {
   SendDueCredits();
 }
 
+// Each source may send a window without credit, and a holder can have any number of sources.
+bool BackupHolder::AdmitRows(PendingCopy& copy, const BackupId& id, std::size_t byte_count) {
+  if (!store_.IsBacklogged()) backlog_bytes_ = 0;
+  if (copy.rank == peers_.GetMachine()) return true;
+  if (backlog_bytes_ < kMinBacklogBytes || peers_.HasBacklogMemory(backlog_bytes_)) {
+    backlog_bytes_ += byte_count;
+    return true;
+  }
+  DropRows(copy);
+  copy.is_refused = true;
+  peers_.SendBackupMessage(copy.rank, BackupReply{id, BackupStatus::kDiskStalled});
+  return false;
+}
+
 void BackupHolder::SendDueCredits() {
   if (!has_due_credit_ || store_.IsBacklogged()) return;
   has_due_credit_ = false;
+  backlog_bytes_ = 0;
   for (auto& [rank, byte_count] : credits_) {
     if (byte_count >= kMinCreditBytes)
       peers_.SendBackupMessage(rank, BackupCredit{std::exchange(byte_count, 0)});

@@ -82,6 +82,8 @@ class BackupHolder {
   void StoreRow(MachineId rank, const BackupRow& message);
   void AddCredit(MachineId rank, std::uint64_t byte_count);
   void SendDueCredits();
+  // Refuses the copy, and returns false, if rows of `byte_count` would wait and fit no memory.
+  [[nodiscard]] bool AdmitRows(PendingCopy& copy, const BackupId& id, std::size_t byte_count);
   // Seals or refuses the copies that have awaited space.
   void ContinueAwaitingCopies(Time now);
   // Reports the seals that wait long for their rows because of the disk.
@@ -106,6 +108,7 @@ class BackupHolder {
   std::set<CallId> awaiting_calls_;             // Those with a copy that has awaited space.
   std::map<MachineId, std::uint64_t> credits_;  // That are not sent yet.
   bool has_due_credit_ = false;
+  std::size_t backlog_bytes_ = 0;  // Of the rows that have arrived during the present backlog.
   Time backlog_report_time_ = kNever;
   // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
   // and one commit cover several calls of a pipelined job. Measurements:

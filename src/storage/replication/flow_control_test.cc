@@ -108,6 +108,24 @@ TEST_P(FlowControlTest, HolderThatWithholdsItsCreditIsReplaced) {
   ExpectCommit(cluster, call, 2, kRowCount);
 }
 
+TEST_P(FlowControlTest, HolderWithoutMemoryRefusesTheRowsBehindItsBacklog) {
+  for (const MachineId holder : {2, 1}) {
+    TestStoreCluster cluster(MakeConfig(holder == 2 ? "2x2x1" : "2x1x1"));
+    const CallId call = cluster.GetNextCall(cluster.CreateJob());
+    cluster.BeginResults(call, 0, kRowCount);
+    cluster.Run({});
+    cluster.machines[1].has_memory = false;
+    MemoryDisk& disk = cluster.machines[1].disk;
+    disk.SetStalled(true);
+    AppendRows(cluster, call, 0, kRowCount);
+    cluster.Run(milliseconds(300));
+    EXPECT_LT(disk.GetUnwrittenBytes(), kMaxUnwrittenBytes + 2 * kSlackBytes);
+    disk.SetStalled(false);
+    cluster.Run(seconds(3));
+    ExpectCommit(cluster, call, holder, kRowCount);
+  }
+}
+
 TEST_P(FlowControlTest, RepairPausesWhileItsTargetCreatesAFile) {
   TestStoreCluster cluster(MakeConfig("3x1x1"));
   const CallId call = cluster.GetNextCall(cluster.CreateJob());

@@ -43,6 +43,8 @@ class StorageEnvironment {
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // Returns the output that waits in this process for the client to read it.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId connection) const = 0;
+  // True if the memory takes further rows after `byte_count` that came during the disk's backlog.
+  [[nodiscard]] virtual bool HasBacklogMemory(std::size_t byte_count) = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
   virtual void SendEtcdRequest(const EtcdRequest& request) = 0;
   // As Router::SortBackupHolders.

@@ -45,6 +45,9 @@ class StorePeers {
                        ByteView message) {
     if (IsMember(destination)) environment_.SendBackup(job, destination, path, message);
   }
+  [[nodiscard]] bool HasBacklogMemory(std::size_t byte_count) {
+    return environment_.HasBacklogMemory(byte_count);
+  }
   template <typename Message>
   void SendBackupMessage(MachineId destination, const Message& message) {
     SendBytes(destination, StoragePriority::kControl, Encode(Message::kType, message));

@@ -91,6 +91,7 @@ class TestStoreCluster {
     [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId /*connection*/) const override {
       return is_client_paused ? client_bytes.size() : 0;
     }
+    [[nodiscard]] bool HasBacklogMemory(std::size_t /*byte_count*/) override { return has_memory; }
     void SendEtcdRequest(const EtcdRequest& request) override {
       EtcdResponse response{request.request_id, EtcdStatus::kApplied};
       for (const KeyRange& range : request.reads) {
@@ -120,6 +121,7 @@ class TestStoreCluster {
     Bytes client_bytes;
     std::string warnings;
     bool is_client_paused = false;
+    bool has_memory = true;
     bool has_path_to_etcd = true;
     bool is_cut_off = false;  // From the next epoch on, it runs but is no member.
     bool is_paused = false;   // Direct requests to it stay pending.
