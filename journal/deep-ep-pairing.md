@@ -32,6 +32,21 @@ the rank's next `dispatch`: same layer, same mode, so nothing failed and the ran
 Ranks that combine two micro-batches in opposite orders wait for each other until the timeout, as in DeepEP. A rank cannot tell
 a skipped `combine` from an overlapped one, unless the handle is dropped; then the others learn of it at once.
 
+## Continuing after an error
+
+An exception on one rank makes it omit the rest of its `try` block. A program with one dispatch in each block and a program with two give the buffer the same calls, yet after an error
+the first continues at the peers' next dispatch and the second at the one after it. So no rule that sees only DeepEP's calls is right for both.
+
+| Option | Verdict (from reasoning, except the last) |
+|---|---|
+| Count only new routes | Kept. It covers backward passes and handles, but not a second micro-batch. |
+| Raise every error on all ranks at the same call | `combine` would wait for the acknowledgement, and a timeout or a lost rank is still one rank's. |
+| Identify a call by its Python stack | A loop over micro-batches has one call site. |
+| A marker without an index | A `try` around several layers omits markers too. |
+| After an error, no dispatch until the caller names its layer | Chosen. Programs that catch no error are unchanged; the others get an error that names the remedy, never a wrong sum. |
+
+The first version recorded every exception, and so broke gradient checkpointing, which ends a recomputation by raising through the buffer's call. It also allowed 63 dispatches after an index, fewer than the recomputation of a large model makes.
+
 ## One cluster for each dispatch
 
 | Option | Verdict |

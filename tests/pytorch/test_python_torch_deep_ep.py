@@ -149,6 +149,7 @@ def check_deep_ep_rank_with_dead_machine(rank, state_dir):
         assert torch.equal(buffer.combine(recv_x, handle, recv_weights)[0], 2 * x)
 
     if rank != 2:
+        buffer.begin_layer(1)
         next_x, *_, next_handle, _ = dispatch_tokens(buffer, 10 * x, live_ids)
         assert next_x[:, 0].tolist() == [10, 10, 20, 20]
         assert torch.equal(buffer.combine(next_x, next_handle)[0], 20 * x)

@@ -1,5 +1,6 @@
 """DeepEP's calls return their complete result or raise, after faults and unusual arguments."""
 
+import itertools
 import json
 import os
 import signal
@@ -64,6 +65,7 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
             cluster.inject_fault("kill", machine=2)
         buffer.group.Barrier()
         for layer in range(2, 5) if rank != 2 else ():
+            buffer.begin_layer(layer)
             with pytest.raises(hulmesh.TokensRefused):
                 run_layer(buffer, layer)
         buffer.group.Barrier()
@@ -72,13 +74,15 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
             wait_for_member_count(cluster, 3)
         buffer.group.Barrier()
         sums = None  # Since the latest join.
+        indexes = itertools.count(2 if rank == 2 else 5)
         while sums is None or len(sums) < 6:
+            buffer.begin_layer(next(indexes))
             try:
                 value = run_layer(buffer, len(sums or ()) + 1)
             except hulmesh.Error as error:
                 value = error
             if getattr(value, "reason", None) == hulmesh.FailureReason.JOIN:
-                sums = []
+                sums, indexes = [], itertools.count()
             elif sums is not None:
                 sums.append(value)
         return sums
@@ -132,6 +136,8 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
             restart_until_joining(run_hulmesh, state_dir)
         comm.Barrier()
         sums, join_count = [], 0
+        if has_timeout:
+            buffer.begin_layer(0)
         try:
             while len(sums) < 4:
                 try:
@@ -173,10 +179,92 @@ def test_handles_and_a_dead_machine_on_another_cluster_outlast_a_join(run_hulmes
                 run_shaped_layer(buffer, 2)
         else:
             assert run_shaped_layer(buffer, 2) == 4
+        buffer.begin_layer(5)
         assert run_shaped_layer(buffer, 5) == 10
         buffer.destroy()
 
     run_thread_ranks(3, run_rank)
+
+
+@pytest.mark.parametrize("has_indexes", [False, True])
+@pytest.mark.parametrize("second_call", ["backward", "handle", "micro_batch"])
+def test_rank_that_leaves_a_layer_at_its_own_error_pairs_no_other_layers(second_call, has_indexes):
+    def run_long_layer(buffer, layer):
+        # Only rank 0 needs the dead rank, and only in layer 2.
+        ids = torch.tensor([[1 - buffer.rank, 2 if (buffer.rank, layer) == (0, 2) else -1, -1]])
+        x = make_rows(1).requires_grad_(second_call == "backward")
+        rows, _, handle = dispatch_rows(buffer, x, ids)
+        outputs = [buffer.combine(rows * layer, handle)[0]]
+        if second_call == "backward":
+            outputs[0].sum().backward()
+            return {outputs[0][0, 0].item(), x.grad[0, 0].item()}
+        if second_call == "handle":
+            rows = buffer.dispatch(x, handle)[0]
+        else:
+            rows, _, handle = dispatch_rows(buffer, x, ids)
+        outputs.append(buffer.combine(rows * layer, handle)[0])
+        return {each[0, 0].item() for each in outputs}
+
+    def check_rank(rank, buffer):
+        assert run_layer(buffer, 1) == 3
+        buffer.group.Barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+        buffer.group.Barrier()
+        results = {}
+        for layer in range(2, 6) if rank != 2 else ():
+            if has_indexes:
+                buffer.begin_layer(layer)
+            try:
+                results[layer] = run_long_layer(buffer, layer)
+                assert results[layer] == {layer}
+            except hulmesh.Error as error:
+                results[layer] = error
+        return results
+
+    with start_cluster(3) as cluster:
+        results = run_buffers(cluster, 3, check_rank)
+    assert isinstance(results[0][2], hulmesh.TokensRefused)
+    if not has_indexes:
+        assert all("begin_layer" in str(results[0][layer]) for layer in (3, 4, 5))
+        return
+    for rank, layer in itertools.product((0, 1), (3, 4, 5)):
+        if second_call == "backward":  # The gradients lack the dead rank's tokens.
+            assert "ranks [2] were lost" in str(results[rank][layer])
+        else:
+            assert results[rank][layer] == {layer}
+
+
+def test_omitted_backward_pass_shifts_no_layer():
+    def check_rank(rank, buffer):
+        rows, _, handle = dispatch_rows(buffer, make_rows(1).requires_grad_())
+        output = buffer.combine(rows, handle)[0]
+        if rank == 0:
+            with pytest.raises(hulmesh.StepFailed, match="do not restart"):
+                output.sum().backward()
+        buffer.begin_layer(0)
+        assert [run_layer(buffer, layer) for layer in (1, 2)] == [2, 4]
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank)
+
+
+def test_layer_indexes_ascend_and_bound_their_dispatches():
+    def check_rank(rank, buffer):
+        buffer.begin_layer(7)
+        for index in (7, -1, 2**32):
+            with pytest.raises(hulmesh.InvalidArgument, match=r"in \[8, "):
+                buffer.begin_layer(index)
+        for _ in range(1022):
+            buffer._steps.position.count_dispatch()
+        assert run_layer(buffer, 1) == 1
+        with pytest.raises(hulmesh.InvalidArgument, match="more than 1023 dispatches"):
+            run_layer(buffer, 1)
+        buffer.begin_layer(2**32 - 1)
+        assert run_layer(buffer, 2) == 2
+
+    with start_cluster(1) as cluster:
+        run_buffers(cluster, 1, check_rank)
 
 
 def test_skipped_combine_that_times_out_on_one_of_two_clusters_shifts_no_layer():
@@ -191,6 +279,7 @@ def test_skipped_combine_that_times_out_on_one_of_two_clusters_shifts_no_layer()
             with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have not submitted"):
                 buffer.combine(rows, handle)
         comm.Barrier()
+        buffer.begin_layer(2)
         sums = [run_shaped_layer(buffer, layer) for layer in range(2, 6)]
         buffer.destroy()
         return sums
@@ -228,8 +317,9 @@ def test_reordered_dispatches_with_handles_mix_no_rows():
             rows, _, handles[value] = dispatch_rows(buffer, make_rows(value))
             buffer.combine(rows, handles[value])
         for value in (1, 2) if rank == 0 else (2, 1):
-            with pytest.raises(hulmesh.StepFailed, match="do not restart"):
+            with pytest.raises((hulmesh.StepFailed, hulmesh.InvalidArgument)):
                 buffer.dispatch(make_rows(value), handles[value])
+        buffer.begin_layer(3)
         assert run_layer(buffer, 3) == 6
 
     with start_cluster(2) as cluster:
@@ -238,11 +328,11 @@ def test_reordered_dispatches_with_handles_mix_no_rows():
 
 def test_reordered_backward_passes_of_a_client_raise():
     def check_rank(rank, comm):
-        with cluster.connect([rank], world=range(2)) as client:
+        with cluster.connect([rank], world=range(2), model_id="model") as client:
             losses = []
             for value in (1, 2):
                 batch = (make_rows(1).requires_grad_(), torch.tensor([[0, 1]]), torch.ones(1, 2))
-                handle = client.dispatch({rank: batch})
+                handle = client.dispatch({rank: batch}, label=value)
                 output = client.combine({rank: handle[rank].x}, handle)[rank].output
                 losses.append(value * output.sum())
             with pytest.raises(hulmesh.StepFailed) as failure:

@@ -63,6 +63,7 @@ def check_skipped_combine(rank, buffer):
             buffer.combine(*dispatch_value(buffer, 1))
     else:
         dispatch_value(buffer, 1)
+    buffer.begin_layer(2)
     assert_layer_is_exact(buffer, 2)
 
 
@@ -120,6 +121,7 @@ def test_process_groups_never_pair(run_ranks):
 
 def run_layer_with_weights(buffer, value, is_combined=True):
     """Returns whether the layer had no error. Its combine takes two steps."""
+    buffer.begin_layer(value)
     try:
         rows, handle = dispatch_value(buffer, value)
         assert rows.shape == (8, 64) and (rows == value).all()
@@ -141,6 +143,7 @@ def check_skipped_extra_steps(rank, buffer):
     if rank == 0:
         with pytest.raises(hulmesh.StepFailed):
             buffer.combine(rows, handle)
+    buffer.begin_layer(4)
     assert_layer_is_exact(buffer, 4)
 
 

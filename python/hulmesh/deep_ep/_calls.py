@@ -1,9 +1,10 @@
 """A differentiable dispatch and combine with DeepEP's conventions, which all its interfaces use."""
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import numpy as np
 import torch
@@ -13,13 +14,40 @@ from hulmesh import _gradients
 from hulmesh._arrays import Rows, borrow_bf16_rows
 from hulmesh._devices import Device, copy_to_device, copy_to_host
 from hulmesh._row_keys import arrange_rows, make_row_keys
-from hulmesh._torch_support import needs_gradient
+from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.deep_ep._steps import BufferSteps, Route
 from hulmesh.errors import InvalidArgument, RankLost, TokensRefused
 from hulmesh.results import RankResult, StepResult
 
 # Only some ranks of a step get these, so they must not change the number of steps of a call.
 _RANK_ERRORS = (TokensRefused, RankLost)
+
+_Method = TypeVar("_Method", bound=Callable[..., Any])
+
+
+def record_errors(method: _Method) -> _Method:
+    """A decorator for each method that takes steps, of an object with `_steps`."""
+
+    @functools.wraps(method)
+    def call_method(self: Any, *arguments: Any, **options: Any) -> Any:
+        with self._steps.position.record_error():
+            return method(self, *arguments, **options)
+
+    return cast(_Method, call_method)
+
+
+class LayerCalls:
+    """A base class of the buffers."""
+
+    _steps: BufferSteps
+
+    @run_eagerly
+    def begin_layer(self, index: int) -> None:
+        """Pairs the following calls only with those that follow the same `index` on other ranks.
+
+        Indexes ascend, also across batches, and restart after a join. Does not communicate.
+        """
+        self._steps.position.begin_layer(index)
 
 
 @dataclass(eq=False)
@@ -96,27 +124,30 @@ def move_refusal(device: Device) -> Iterator[None]:
 
 @dataclass
 class _RepeatedRoute:
-    steps: BufferSteps
+    _steps: BufferSteps
     route: Route
 
+    @record_errors
     def dispatch_rows(self, rows: list[torch.Tensor]) -> list[torch.Tensor]:
-        received = self.steps.dispatch(rows[0], None, lambda: self.route)[1]
+        received = self._steps.dispatch(rows[0], None, lambda: self.route)[1]
         keys = make_row_keys(received)
         if not np.array_equal(np.unique(keys), self.route.row_keys):
             raise RankLost(
-                f"rank {self.steps.ranks.rank} received {len(keys)} gradients for "
+                f"rank {self._steps.ranks.rank} received {len(keys)} gradients for "
                 f"{len(self.route.row_keys)} rows"
             )
         return [arrange_rows(received.x, keys, self.route.row_keys)]
 
+    @record_errors
     def combine_rows(self, rows: list[torch.Tensor]) -> list[torch.Tensor]:
-        return [self.steps.combine(self.route, rows[0])]
+        return [self._steps.combine(self.route, rows[0])]
 
     def reject_step(self, reason: str) -> None:
-        self.steps.reject_step(self.route, reason)
+        self._steps.reject_step(self.route, reason)
 
+    @record_errors
     def take_empty_step(self) -> list[int]:
-        return self.steps.take_empty_step(self.route)
+        return self._steps.take_empty_step(self.route)
 
 
 def check_handle(steps: BufferSteps, handle: object) -> Handle:

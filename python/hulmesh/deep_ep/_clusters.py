@@ -27,7 +27,7 @@ class Shape(NamedTuple):
 # A dispatch's number, the count of ranks that wait for its shape, whether that is decided, and the
 # shape. Each restart of the numbers has _RECORD_COUNT records, and record n is n % _RECORD_COUNT.
 _RECORD = struct.Struct("<QI?qqq")
-_RECORD_COUNT = 1 << 16
+_RECORD_COUNT = 65521  # A prime, since the numbers advance by powers of two.
 _NO_SHAPE = Shape(0, 0, 0)
 _POLL_SECONDS = 0.0005
 _CONNECT_POLL_SECONDS = 0.01
@@ -122,9 +122,10 @@ class AutomaticClusters:
         self._cleanup.close()
 
     def select_client(self, number: int, shape: Shape | None, has_tokens: bool) -> Client:
-        """Returns the client for dispatch `number`, counted from 1, whose shape may be another.
+        """Returns the client for dispatch `number`, whose shape may be another.
 
-        `shape` is None for an invalid call. Raises on all ranks if no cluster can have the shape.
+        Numbers are positive and ascend. `shape` is None for an invalid call. Raises on all ranks if
+        no cluster can have the shape.
         """
         self.check_restart()
         # A rank without tokens adopts the shape of the others.
@@ -149,7 +150,7 @@ class AutomaticClusters:
     def restart_numbers(self) -> bool:
         """For a join that the caller gets. Returns whether it has closed the clients.
 
-        The next dispatch has the number 1, in the records and jobs of the latest restart.
+        The numbers restart, in the records and jobs of the latest restart.
         """
         self._get_next_restart_marker().touch()
         while self._get_next_restart_marker().exists():

@@ -24,6 +24,7 @@ from hulmesh._rank_group import RankGroup
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh.client import Client
 from hulmesh.deep_ep._clusters import AutomaticClusters, RunningCluster, Shape
+from hulmesh.deep_ep._position import CallPosition
 from hulmesh.errors import (
     Error,
     FailureReason,
@@ -39,11 +40,6 @@ _Result = TypeVar("_Result")
 
 # An open step delays the acknowledgement of all later ones, so it is discarded after this many.
 _MAX_OPEN_STEP_AGE = 8
-# From its high bits on, a label has the number of the latest dispatch, the count of other steps
-# since then, and the number of the route that the step repeats, which is 0 for a new route.
-_DISPATCH_SHIFT = 24
-_STEP_SHIFT = 14
-_MAX_ROUTE_NUMBER = (1 << _STEP_SHIFT) - 1
 
 
 @dataclass(eq=False)
@@ -54,7 +50,7 @@ class Route:
     topk_idx: torch.Tensor
     has_free_width: bool = False  # Whether `topk_idx` adopts the cluster's number of columns.
     client: Any = None
-    number: int = 0  # In [1, _MAX_ROUTE_NUMBER] after the first dispatch.
+    number: int = 0  # Positive after the first dispatch.
     row_keys: Any = None  # Of the caller's rows: the distinct ones of the first dispatch.
     step: DispatchHandle | None = None
     step_index: int = 0  # Among the buffer's steps.
@@ -80,6 +76,13 @@ def _make_zero_rows(row_count: int, hidden_size: int, is_fp8: bool) -> Rows:
     return (values, scales) if is_fp8 else values
 
 
+def _is_rejection(error: InvalidArgument | StepFailed, label: int) -> bool:
+    """Returns whether this rank or another has made the dispatch of `label` invalid."""
+    return isinstance(error, InvalidArgument) or (
+        error.reason == FailureReason.REJECTED and error.minimum_label == label
+    )
+
+
 class BufferSteps:
     """The steps of one buffer on one rank. The constructor is collective."""
 
@@ -93,9 +96,8 @@ class BufferSteps:
             if state_dir
             else AutomaticClusters(ranks, timeout)
         )
-        self._dispatch_count = 0  # Since the latest join.
+        self.position = CallPosition(ranks.size)
         self._step_count = 0
-        self._label = 0  # Without the route's bits.
         # Each client's latest step whose combine has returned, with its index, unless a call has
         # raised a failure since. It fails if an earlier one does.
         self._returned_combines: dict[Client, tuple[int, PendingStep]] = {}
@@ -127,7 +129,8 @@ class BufferSteps:
         except Exception as error:
             if self._clusters is not None:
                 self._count_dispatch()
-                self._reject_dispatch(None, error)
+                self.position.mark_error_as_shared()
+                self._reject_dispatch(None, self.position.label, error)
             raise
 
     def dispatch(
@@ -136,25 +139,37 @@ class BufferSteps:
         """Opens a step. An exception of `get_route` fails that step for the other ranks."""
         if self._clusters is None:
             raise Error("the buffer is destroyed")
-        self._count_dispatch()
+        with self.prepare_dispatch():
+            route = get_route()
+        # A rank may omit a repetition, such as that of a backward pass, so it is not counted.
+        is_new = route.row_keys is None
+        label = self._count_dispatch() if is_new else self._make_label(route)
         client = None
         try:
-            route = get_route()
+            self.position.check_dispatch()
             values = x[0] if isinstance(x, tuple | list) else x
             shape = Shape(route.expert_count, route.topk_idx.shape[-1], values.shape[-1])
             has_tokens = len(values) > 0 or route.topk_idx.numel() > 0
-            client = self._clusters.select_client(self._dispatch_count, shape, has_tokens)
+            number = self.position.get_step_number()
+            client = self._clusters.select_client(number, shape, has_tokens)
             batches = self._make_batches(route, client, x, topk_weights, has_tokens)
         except StepFailed as failure:
             self._handle_failure(client, failure)
             raise
         except Exception as error:
-            self._reject_dispatch(client, error)
+            if is_new:
+                self.position.mark_error_as_shared()
+            self._reject_dispatch(client, label, error)
             raise
         route.client = client
-        received = self._open_step(route, batches, self._label | route.number)
-        if route.row_keys is None:
-            route.number = self._dispatch_count % _MAX_ROUTE_NUMBER + 1
+        try:
+            received = self._open_step(route, batches, label)
+        except (InvalidArgument, StepFailed) as error:
+            if is_new and _is_rejection(error, label):
+                self.position.mark_error_as_shared()
+            raise
+        if is_new:
+            route.number = self.position.get_route_number()
             keys = make_row_keys(received)
             route.row_keys = keys if (keys[1:] > keys[:-1]).all() else np.unique(keys)
         return route, received
@@ -186,6 +201,7 @@ class BufferSteps:
             self._record_combine(route, pending)  # The caller gets the other sums.
             raise
         self._record_combine(route, pending)
+        self.position.clear_argument_error()
         return output
 
     def dispatch_placeholders(
@@ -241,22 +257,24 @@ class BufferSteps:
         if latest is None or latest[0] < route.step_index:
             self._returned_combines[route.client] = (route.step_index, pending)
 
-    def _count_dispatch(self) -> None:
-        self._dispatch_count += 1
+    def _count_dispatch(self) -> int:
+        """Returns the label of a new route's dispatch."""
         self._step_count += 1
-        self._label = self._dispatch_count << _DISPATCH_SHIFT
+        self.position.count_dispatch()
+        return self.position.label
 
-    def _reject_dispatch(self, client: Client | None, error: Exception) -> None:
+    def _reject_dispatch(self, client: Client | None, label: int, error: Exception) -> None:
         assert self._clusters is not None
         self._discard_steps(self._step_count)
         with contextlib.suppress(Error):
-            client = client or self._clusters.select_client(self._dispatch_count, None, False)
-            client.reject_step(f"rank {self.ranks.rank}: {error}", label=self._label)
+            number = self.position.get_step_number()
+            client = client or self._clusters.select_client(number, None, False)
+            client.reject_step(f"rank {self.ranks.rank}: {error}", label=label)
 
     def _make_label(self, route: Route) -> int:
         self._step_count += 1
-        self._label += 1 << _STEP_SHIFT
-        return self._label | route.number
+        self.position.count_step()
+        return self.position.label | route.number
 
     def _make_batches(
         self,
@@ -310,7 +328,7 @@ class BufferSteps:
                     raise
                 raise StepFailed(
                     f"{failure}; another rank has skipped or reordered this call and does not "
-                    "raise, so continue with the next call and do not restart",
+                    "raise, so continue with the next layer and do not restart",
                     *failure.args[1:],
                 ) from None
             except Error:
@@ -319,9 +337,10 @@ class BufferSteps:
 
     def _is_skipped_step(self, client: Client, failure: StepFailed, label: int) -> bool:
         """Returns whether `failure` is that of a call before `label` that this rank has omitted."""
-        if failure.reason != FailureReason.TIMEOUT or not 0 < failure.minimum_label < label:
+        has_one_label = failure.reason in (FailureReason.TIMEOUT, FailureReason.REJECTED)
+        if not has_one_label or not 0 < failure.minimum_label < label:
             return failure.reason == FailureReason.MISMATCH and failure.minimum_label < label
-        # The timeout may also be the only report on a combine that has returned.
+        # The failure may also be the only report on a combine that has returned.
         try:
             if client in self._returned_combines:
                 self._returned_combines[client][1].result()
@@ -336,7 +355,7 @@ class BufferSteps:
         if client is not None:
             self._returned_combines.pop(client, None)
         if failure.reason == FailureReason.JOIN and self._clusters is not None:
-            self._dispatch_count = self._label = 0
+            self.position.restart()
             if self._clusters.restart_numbers():
                 self._returned_combines.clear()
 

@@ -156,6 +156,7 @@ class Buffer(LowLatencyCalls):
         return layout[0], None, layout[1], layout[2], EventOverlap()
 
     @run_eagerly
+    @_calls.record_errors
     def dispatch(
         self,
         x: Rows,
@@ -227,6 +228,7 @@ class Buffer(LowLatencyCalls):
         )
 
     @run_eagerly
+    @_calls.record_errors
     def combine(
         self,
         x: torch.Tensor,

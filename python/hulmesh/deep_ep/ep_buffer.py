@@ -95,7 +95,7 @@ def _add_event(results: tuple[Any, ...], defer_epilogue: bool) -> Any:
     return event
 
 
-class EPBuffer:
+class EPBuffer(_calls.LayerCalls):
     """Dispatch and combine among the ranks of `group`, on a cluster as for `Buffer`.
 
     `num_gpu_timeout_secs` limits each call. The arguments and results are DeepEP's; those that
@@ -152,6 +152,7 @@ class EPBuffer:
         self._steps.ranks.gather_objects(None)
 
     @run_eagerly
+    @_calls.record_errors
     def dispatch(
         self,
         x: Rows,
@@ -218,6 +219,7 @@ class EPBuffer:
         return _add_event(results, defer_epilogue)
 
     @run_eagerly
+    @_calls.record_errors
     def combine(
         self,
         x: torch.Tensor,

@@ -14,7 +14,7 @@ from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.deep_ep import _calls
 from hulmesh.deep_ep._layouts import ExpandedLayout, convert_to_column_major
-from hulmesh.deep_ep._steps import BufferSteps, Route
+from hulmesh.deep_ep._steps import Route
 from hulmesh.deep_ep.events import EventOverlap
 from hulmesh.errors import InvalidArgument
 from hulmesh.reference import FP8_BLOCK_SIZE
@@ -64,10 +64,8 @@ def _make_event_and_hook(has_hook: bool) -> tuple[EventOverlap, Callable[[], Non
     return event, event.event.current_stream_wait if has_hook else None
 
 
-class LowLatencyCalls:
+class LowLatencyCalls(_calls.LayerCalls):
     """A base class of `Buffer`."""
-
-    _steps: BufferSteps
 
     @staticmethod
     def get_low_latency_rdma_size_hint(
@@ -81,6 +79,7 @@ class LowLatencyCalls:
         pass
 
     @run_eagerly
+    @_calls.record_errors
     def low_latency_dispatch(
         self,
         x: torch.Tensor,
@@ -146,6 +145,7 @@ class LowLatencyCalls:
         return rows, expert_counts, handle, *_make_event_and_hook(return_recv_hook)
 
     @run_eagerly
+    @_calls.record_errors
     def low_latency_combine(
         self,
         x: torch.Tensor,
