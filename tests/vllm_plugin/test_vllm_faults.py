@@ -22,6 +22,7 @@ from vllm_support import (
     complete_prompt,
     make_environment,
     save_random_checkpoint,
+    send_request,
     start_plain_server,
     wait_until,
 )
@@ -40,7 +41,8 @@ def checkpoint(tmp_path_factory):
 def servers(tmp_path_factory, checkpoint):
     directory = tmp_path_factory.mktemp("servers")
     environment = make_environment(directory)
-    with Server(directory, environment, "hulmesh.vllm", checkpoint, "--engines=3") as launcher:
+    flags = ("--engines=3", f"--shutdown-timeout={TIMEOUT_SECONDS}")
+    with Server(directory, environment, "hulmesh.vllm", checkpoint, *flags) as launcher:
         with start_plain_server(directory, environment, checkpoint) as plain:
             plain.wait_for_port()
             plain_answers = [complete_prompt(plain.get_url(), each) for each in PROMPTS]
@@ -130,6 +132,12 @@ def test_no_request_fails_while_another_engine_is_paused(launcher, send_requests
         pass
 
 
+def test_idle_engine_answers_probes_while_it_serves_experts(launcher, send_requests):
+    with send_requests([1, 2]):
+        for _ in range(30):
+            send_request(launcher.get_url(0) + "/health_generate")
+
+
 def test_no_request_fails_while_experts_move(launcher, send_requests):
     random = np.random.default_rng(0)
     state_dir = launcher.get_state_dir()
@@ -153,14 +161,17 @@ def test_no_request_fails_during_a_rebalance(launcher, send_requests, run_hulmes
         client.apply_placement(original, timeout=TIMEOUT_SECONDS)
 
 
-def test_changed_checkpoint_is_not_loaded(launcher, checkpoint, send_requests):
+@pytest.mark.parametrize("message", ["has digest=", "is truncated"])
+def test_changed_checkpoint_is_not_loaded(launcher, checkpoint, send_requests, message):
     path = checkpoint / "model.safetensors"
     contents = path.read_bytes()
     start = 8 + int.from_bytes(contents[:8], "little")
     with path.open("r+b", buffering=0) as file, hulmesh.connect(launcher.get_state_dir()) as client:
         os.pwrite(file.fileno(), bytes(len(contents) - start), start)
+        if message == "is truncated":
+            file.truncate(0)
         try:
-            with pytest.raises(hulmesh.Error, match="has digest="):
+            with pytest.raises(hulmesh.Error, match=message):
                 client.apply_placement([[*range(EXPERT_COUNT)] * 3], timeout=TIMEOUT_SECONDS)
             with send_requests(RANKS):
                 pass
@@ -168,18 +179,14 @@ def test_changed_checkpoint_is_not_loaded(launcher, checkpoint, send_requests):
             os.pwrite(file.fileno(), contents, 0)
 
 
-def test_no_request_fails_while_a_node_restarts(launcher, send_requests, run_hulmesh):
-    flag = f"--state-dir={launcher.get_state_dir()}"
-
-    def is_evicted():
-        status = json.loads(run_hulmesh("status", flag, "--json", check=False).stdout or "{}")
-        return status.get("member_count") == 2
-
+@pytest.mark.parametrize("name", ["machines/0", "etcd/1"])
+def test_no_request_fails_while_the_launcher_restarts_a_process(launcher, send_requests, name):
+    pid_path = Path(launcher.get_state_dir(), name, "pid")
     with send_requests(RANKS):
-        pid_path = Path(launcher.get_state_dir(), "machines", "0", "pid")
-        os.kill(int(pid_path.read_text().split()[0]), signal.SIGKILL)
-        wait_until(is_evicted)
-        run_hulmesh("up", flag)
+        content = pid_path.read_text()
+        os.kill(int(content.split()[0]), signal.SIGKILL)
+        launcher.wait_for_log(f"restarting the cluster's {name}")
+        wait_until(lambda: pid_path.exists() and pid_path.read_text() not in (content, ""))
 
 
 def test_no_request_waits_while_etcd_is_paused(launcher, send_requests):
@@ -194,18 +201,16 @@ def test_no_request_waits_while_etcd_is_paused(launcher, send_requests):
             pass
 
 
-def test_no_request_fails_while_another_engine_is_killed_and_restarts(launcher, send_requests):
-    def list_engines():
-        pid = launcher.process.pid
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-        return {int(each) for each in children if os.getpgid(int(each)) == int(each)}
-
+def test_no_request_fails_while_another_engine_is_killed_and_restarts(
+    launcher, send_requests, checkpoint, tmp_path
+):
+    path = checkpoint / "model.safetensors"
+    original = path.rename(checkpoint / "original")
+    (save_random_checkpoint(tmp_path, seed=1) / path.name).rename(path)
     with send_requests([0, 1]) as wait_for_answers:
-        earlier_pids = list_engines()
         os.killpg(launcher.wait_for_pid(2), signal.SIGKILL)
-        launcher.wait_for_log("engine 2 has ended")
-        (pid,) = wait_until(lambda: list_engines() - earlier_pids)
-        os.killpg(pid, signal.SIGKILL)  # The first restart fails.
+        launcher.wait_for_log("the checkpoint now has model_id=")  # The first restart fails.
+        original.rename(path)
         wait_for_answers()
     launcher.wait_for_pid(2, start_count=2)
     # Some experts are now only on the new engine.
@@ -221,3 +226,20 @@ def test_request_waits_while_its_experts_have_no_engine(launcher, answers):
             wait_until(lambda: launcher.read_log().count("repeating layer") > warning_count)
             assert not future.done()
         np.testing.assert_array_equal(future.result()[1], answers[-1][1])
+
+
+def test_running_request_finishes_after_sigterm_for_the_launcher(launcher):
+    """Stops the launcher, so it is the last test."""
+
+    def is_running():
+        lines = send_request(launcher.get_url() + "/metrics").splitlines()
+        return any(
+            line.startswith("vllm:num_requests_running") and line[-3:] == "1.0" for line in lines
+        )
+
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(complete_prompt, launcher.get_url(), PROMPTS[0], 250)
+        wait_until(lambda: is_running() or future.done())
+        launcher.process.terminate()
+        assert len(future.result()[0]) == 250
+    assert launcher.process.wait(TIMEOUT_SECONDS) == 0

@@ -1,7 +1,9 @@
 """An engine that could not give plain vLLM's outputs through the cluster does not start."""
 
+import importlib
 import json
 import os
+import sys
 
 import pytest
 import transformers
@@ -67,6 +69,7 @@ def test_start_fails_on_the_cluster_of_another_model(tmp_path, checkpoint):
         ({"enforce_eager": False}, "pass --enforce-eager"),
         ({"tensor_parallel_size": 2}, "an engine of 2 workers"),
         ({"enable_lora": True}, "--enable-lora"),
+        ({"model_share_config": {"peers": []}}, "--model-share-config"),
         ({"safetensors_load_strategy": "eager"}, "--safetensors-load-strategy eager"),
     ],
 )
@@ -81,3 +84,36 @@ def test_unsupported_option_is_named(monkeypatch, dense_model, options, message)
     config = EngineArgs(str(dense_model), **defaults | options).create_engine_config()
     with pytest.raises(hulmesh.InvalidArgument, match=message):
         check_engine_config(config)
+
+
+@pytest.fixture(params=["hulmesh.vllm.__main__", "hulmesh.vllm.expert_server"])
+def parse_dtype(request, monkeypatch, tmp_path):
+    """Returns a function that gives a program's dtype for a --config file and further flags."""
+    monkeypatch.setenv("VLLM_TARGET_DEVICE", "cpu")
+    monkeypatch.setenv("VLLM_PLUGINS", "")
+    module = importlib.import_module(request.param)
+
+    def parse_flags(config_text, *flags):
+        (tmp_path / "vllm.yaml").write_text(config_text)
+        flags = ["program", str(tmp_path), "--config", str(tmp_path / "vllm.yaml"), *flags]
+        if request.param.endswith("expert_server"):
+            monkeypatch.setattr(sys, "argv", [*flags, "--state-dir=state", "--rank=0"])
+            return module.parse_engine_arguments().dtype
+        monkeypatch.setattr(sys, "argv", [*flags, "--engines=1"])
+        parser = module.make_arg_parser(module.FlexibleArgumentParser())
+        return parser.parse_args(module.parse_arguments().vllm_flags).dtype
+
+    return parse_flags
+
+
+def test_programs_override_no_option_of_the_caller(parse_dtype, capsys):
+    assert parse_dtype("seed: 1") == "bfloat16"
+    assert parse_dtype("dtype: float32") == "float32"
+    for arguments in (
+        ("load_format: dummy",),
+        ("seed: 1", "--load-form=dummy"),
+        ("seed: 1", "--model-loader-extra-config.rank=1"),
+    ):
+        with pytest.raises(SystemExit):
+            parse_dtype(*arguments)
+        assert "itself; remove" in capsys.readouterr().err

@@ -60,9 +60,9 @@ def make_environment(directory):
     }
 
 
-def save_random_checkpoint(path):
+def save_random_checkpoint(path, seed=0):
     """Has DeepSeek's routing, a shared expert, a dense layer, and INT8 routed experts."""
-    torch.manual_seed(0)
+    torch.manual_seed(seed)
     config = transformers.Glm4MoeConfig(
         vocab_size=256,
         hidden_size=128,
@@ -98,8 +98,8 @@ def save_tokenizer(path):
     return path
 
 
-def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(predicate, timeout_seconds=TIMEOUT_SECONDS):
+    deadline = time.monotonic() + timeout_seconds
     while not (value := predicate()):
         assert time.monotonic() < deadline
         time.sleep(0.1)
@@ -167,12 +167,17 @@ def start_plain_server(directory, environment, model, *flags):
     return Server(directory, environment, *arguments)
 
 
-def post_request(url, path, **body):
-    data = json.dumps({"model": "model", "temperature": 0, **body}).encode()
-    request = urllib.request.Request(url + path, data, {"Content-Type": "application/json"})
+def send_request(url, data=None):
+    """Returns the response's body. Raises unless its status is 200."""
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(request, timeout=TIMEOUT_SECONDS) as response:
-        return json.load(response)["choices"][0]
+        return response.read().decode()
+
+
+def post_request(url, path, **body):
+    data = json.dumps({"model": "model", "temperature": 0, **body}).encode()
+    return json.loads(send_request(url + path, data))["choices"][0]
 
 
 def complete_prompt(url, prompt, token_count=4):

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import json
 import os
 import signal
 import socket
@@ -12,12 +11,17 @@ import time
 from pathlib import Path
 
 import torch
+from vllm import envs
+from vllm.entrypoints.common.cli_args import make_arg_parser
+from vllm.utils.argparse_utils import FlexibleArgumentParser
 
-from hulmesh._cluster_directory import ClusterDirectory
-from hulmesh.vllm import LOAD_FORMAT
+from hulmesh._cluster_directory import PROGRAM_PATH, ClusterDirectory
+from hulmesh.vllm._flags import complete_flags, make_loader_flags
+from hulmesh.vllm._launch_files import mark_draining
 
 _POLL_INTERVAL_SECONDS = 0.2
 _STOP_TIMEOUT_SECONDS = 10
+_REPAIR_INTERVAL_SECONDS = 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,7 +42,9 @@ def parse_arguments() -> argparse.Namespace:
         arguments.replicas = min(arguments.engines, 2)
     if not 1 <= arguments.replicas <= arguments.engines:
         parser.error(f"--replicas {arguments.replicas} is outside [1, {arguments.engines} engines]")
-    arguments.vllm_flags = vllm_flags
+    vllm_parser = make_arg_parser(FlexibleArgumentParser(prog=parser.prog))
+    arguments.vllm_flags = complete_flags(vllm_parser, vllm_flags, ("host", "port", "uds"))
+    arguments.shutdown_timeout = vllm_parser.parse_args(vllm_flags).shutdown_timeout
     return arguments
 
 
@@ -67,13 +73,14 @@ class EngineProcess:
             "replica_count": arguments.replicas,
             "rebalance_slots": arguments.rebalance_slots,
         }
-        options = {"state_dir": str(state_dir), "rank": rank, "new_cluster": new_cluster}
         command = ["setpriv", "--pdeathsig", "TERM", sys.executable, "-m"]
-        command += ["vllm.entrypoints.cli.main", "serve", arguments.model, "--dtype=bfloat16"]
-        command += ["--enforce-eager", *arguments.vllm_flags, f"--load-format={LOAD_FORMAT}"]
-        command += [f"--model-loader-extra-config={json.dumps(options)}"]
+        command += ["vllm.entrypoints.cli.main", "serve", arguments.model, *arguments.vllm_flags]
+        command += make_loader_flags(state_dir=str(state_dir), rank=rank, new_cluster=new_cluster)
         command += [f"--host={self.address[0]}", f"--port={self.address[1]}"]
         environment = make_environment(rank, arguments.engines)
+        if arguments.shutdown_timeout > 0:  # A worker serves its experts until all have drained.
+            seconds = max(arguments.shutdown_timeout, envs.VLLM_WORKER_SHUTDOWN_TIMEOUT_SECONDS)
+            environment["VLLM_WORKER_SHUTDOWN_TIMEOUT_SECONDS"] = str(seconds)
         self.process = subprocess.Popen(command, env=environment, stdout=2, start_new_session=True)
 
     def signal_group(self, number: int) -> bool:
@@ -96,6 +103,52 @@ def stop_engines(engines: list[EngineProcess]) -> None:
         engine.signal_group(signal.SIGKILL)
 
 
+def drain_engines(state_dir: Path, engines: list[EngineProcess], timeout: float) -> None:
+    """Lets running requests finish. A worker process would exit at a signal of its own."""
+    mark_draining(state_dir)
+    for engine in engines:
+        engine.process.terminate()
+    deadline = time.monotonic() + timeout + _STOP_TIMEOUT_SECONDS
+    for engine in engines:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            engine.process.wait(deadline - time.monotonic())
+
+
+def has_ended(pid_path: Path) -> bool:
+    try:
+        pid = pid_path.read_text().split()[0]
+        return "State:\tZ" in Path("/proc", pid, "status").read_text()
+    except (FileNotFoundError, IndexError, ProcessLookupError):
+        return True
+
+
+class ClusterRepair:
+    """Restarts the cluster's nodes and etcd members that end."""
+
+    def __init__(self, state_dir: Path) -> None:
+        self._state_dir = state_dir
+        self._process: subprocess.Popen[bytes] | None = None
+        self._next_start_time = 0.0
+
+    def poll_processes(self) -> None:
+        """Does not wait for `up`, which returns only when the cluster serves."""
+        is_running = self._process is not None and self._process.poll() is None
+        if is_running or time.monotonic() < self._next_start_time:
+            return
+        paths = [*self._state_dir.glob("machines/[0-9]*"), *self._state_dir.glob("etcd/[0-9]*")]
+        names = [f"{each.parent.name}/{each.name}" for each in paths if has_ended(each / "pid")]
+        if names:
+            print(f"restarting the cluster's {', '.join(sorted(names))}", flush=True)
+            command = ["setpriv", "--pdeathsig", "TERM", str(PROGRAM_PATH), "up"]
+            self._process = subprocess.Popen([*command, f"--state-dir={self._state_dir}"], stdout=2)
+            self._next_start_time = time.monotonic() + _REPAIR_INTERVAL_SECONDS
+
+    def stop_repair(self) -> None:
+        if self._process is not None:
+            self._process.terminate()
+            self._process.wait()
+
+
 def is_listening(address: tuple[str, int]) -> bool:
     """vLLM listens only once its engine has started."""
     with contextlib.suppress(OSError), socket.create_connection(address, _POLL_INTERVAL_SECONDS):
@@ -104,12 +157,17 @@ def is_listening(address: tuple[str, int]) -> bool:
 
 
 def supervise_engines(
-    arguments: argparse.Namespace, state_dir: Path, engines: dict[int, EngineProcess]
+    arguments: argparse.Namespace,
+    state_dir: Path,
+    engines: dict[int, EngineProcess],
+    repair: ClusterRepair,
 ) -> None:
     """Restarts each engine that ends, and exits if a first start fails. A restart that fails, as it
     does while etcd is down, is repeated. vLLM's own start takes long enough to pace that."""
-    restarted_ranks = set()
+    restarted_ranks: set[int] = set()
     while True:
+        if restarted_ranks or any(each.is_ready for each in engines.values()):
+            repair.poll_processes()  # The cluster's first start has ended.
         for rank, engine in list(engines.items()):
             if (exit_code := engine.process.poll()) is not None:
                 stop_engines([engines.pop(rank)])
@@ -137,14 +195,18 @@ def main() -> None:
     directory = ClusterDirectory()
     state_dir = directory.path / "state"
     engines: dict[int, EngineProcess] = {}
-    try:
+    with contextlib.ExitStack() as cleanup:
+        # A second signal ends only the current stage, such as the draining.
+        cleanup.callback(directory.remove)
+        cleanup.callback(lambda: stop_engines(list(engines.values())))
+        if (timeout := arguments.shutdown_timeout) > 0:
+            cleanup.callback(lambda: drain_engines(state_dir, list(engines.values()), timeout))
+        repair = ClusterRepair(state_dir)
+        cleanup.callback(repair.stop_repair)
         print(f"state directory: {state_dir}", flush=True)
         for rank in range(arguments.engines):
             engines[rank] = EngineProcess(arguments, state_dir, rank)
-        supervise_engines(arguments, state_dir, engines)
-    finally:
-        stop_engines(list(engines.values()))
-        directory.remove()
+        supervise_engines(arguments, state_dir, engines, repair)
 
 
 if __name__ == "__main__":

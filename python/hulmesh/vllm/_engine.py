@@ -1,9 +1,9 @@
 """Connects a vLLM worker process to its cluster, as a job and as the worker of one rank."""
 
+import contextlib
 import functools
 import threading
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +12,6 @@ from vllm.logger import init_logger
 from vllm.model_executor.layers.fused_moe.routed_experts import RoutedExperts
 from vllm.model_executor.layers.fused_moe.runner.moe_runner import MoERunner
 from vllm.model_executor.models.transformers.moe import TransformersMoERunner
-from vllm.utils.import_utils import resolve_obj_by_qualname
 
 from hulmesh._arguments import Batches
 from hulmesh._model_cluster import check_settings, start_model_cluster
@@ -21,14 +20,14 @@ from hulmesh.client import Client, connect
 from hulmesh.errors import ClientRejected, Error, ExpertFailed, InvalidArgument
 from hulmesh.results import StepResult
 from hulmesh.vllm._expert_store import ExpertStore
-from hulmesh.vllm._layers import RemoteExperts, register_layers
+from hulmesh.vllm._launch_files import accept_requests, check_model_id
+from hulmesh.vllm._layers import RemoteExperts
 from hulmesh.vllm._loader import EngineOptions
+from hulmesh.vllm._worker_calls import guard_methods, override_methods, reject_call
 
 # A refusal comes at once, so repeating without a pause would occupy the nodes.
 _RETRY_INTERVAL_SECONDS = 0.05
 _PERMANENT_ERRORS = (ClientRejected, ExpertFailed, InvalidArgument)
-# The methods of vLLM's worker that run kernels after its start.
-_KERNEL_METHOD_NAMES = ("execute_model", "sample_tokens", "execute_dummy_batch")
 
 _logger = init_logger("vllm.hulmesh")  # vLLM's handlers print only its own hierarchy.
 
@@ -44,6 +43,7 @@ def _find_layers(model: Any) -> list[RemoteExperts]:
         raise InvalidArgument("the model has no layer of routed experts")
     for layer in layers:
         layer.check_weights()
+        layer.check_attributes()
     return layers
 
 
@@ -56,10 +56,10 @@ def _get_cluster_flags(layers: list[RemoteExperts]) -> dict[str, int]:
 
 
 class Engine:
-    """Created before the model, once in a process.
+    """The part of one vLLM worker that uses the cluster.
 
     vLLM's kernels share scratch memory and global state, so two threads must not run them at once.
-    The engine's thread holds `_kernel_lock` during a pass, except while it waits for the cluster.
+    The engine's thread holds `_kernel_lock` during a call, except while it waits for the cluster.
     """
 
     def __init__(self, config: Any, options: EngineOptions) -> None:
@@ -67,30 +67,56 @@ class Engine:
         self._options = options
         self._kernel_lock = threading.RLock()
         self._client: Client | None = None
-        self._has_begun_warm_up = False
-        register_layers()
+        self._cleanup = contextlib.ExitStack()
 
-    def attach_model(self, model: Any) -> None:
+    def attach_model(self, model: Any, worker: Any) -> None:
         """Loads the rank's experts now, so that vLLM sizes its cache for the remaining memory."""
         layers = _find_layers(model)
         experts = self._get_initial_experts(_get_cluster_flags(layers))
         self._store = ExpertStore(self._config, layers, self._kernel_lock)
+        if self._options.new_cluster is not None:
+            check_model_id(Path(self._options.state_dir), self._store.model_id)
         self._store.preload_experts(experts)
         for index, layer in enumerate(layers):
             layer.exchange_tokens = functools.partial(self._exchange_tokens, index)
-        worker_class = resolve_obj_by_qualname(self._config.parallel_config.worker_cls)
-        for name in _KERNEL_METHOD_NAMES:
-            setattr(worker_class, name, self._wrap_kernel_method(getattr(worker_class, name)))
-        warm_up_model = worker_class.compile_or_warm_up_model
+        model.load_weights = functools.partial(reject_call, "load_weights")
+        self._await_warm_up(worker)
+
+    def _await_warm_up(self, worker: Any) -> None:
+        """Until its warm-up ends, only vLLM's start calls `worker`, and no other engine does."""
+        worker_class = type(worker)
+
+        def reject_request(*arguments: Any, **options: Any) -> None:
+            # It would get the warm-up's zeros.
+            raise Error("vLLM has called execute_model before compile_or_warm_up_model")
 
         def warm_up_and_connect(worker: Any) -> Any:
-            self._has_begun_warm_up = True
-            result = warm_up_model(worker)
-            self._client = self._connect_worker(worker.device)
-            self._repeat_step(self._client, 0, {})  # Only a job's first step needs etcd.
+            worker.__class__ = worker_class
+            result = worker.compile_or_warm_up_model()
+            self._start_serving(worker)
             return result
 
-        worker_class.compile_or_warm_up_model = warm_up_and_connect
+        override_methods(
+            worker, execute_model=reject_request, compile_or_warm_up_model=warm_up_and_connect
+        )
+
+    def _start_serving(self, worker: Any) -> None:
+        guard_methods(worker, self._kernel_lock)
+        shut_down_worker = type(worker).shutdown
+
+        def disconnect_and_shut_down(worker: Any) -> None:
+            # Without the lock, since the client waits for its expert function.
+            try:
+                self._cleanup.close()
+            finally:
+                shut_down_worker(worker)
+
+        override_methods(worker, shutdown=disconnect_and_shut_down)
+        self._client = self._connect_worker(worker.device)
+        self._cleanup.callback(self._client.close, wait=False)
+        self._repeat_step(self._client, 0, {})  # Only a job's first step needs etcd.
+        if self._options.new_cluster is not None:
+            self._cleanup.enter_context(accept_requests(Path(self._options.state_dir)))
 
     def serve_experts(self, model: Any, device: Any) -> None:
         """In place of any pass: frees the model's own weights, and serves until an exception."""
@@ -113,16 +139,6 @@ class Engine:
         if type(rank) is not int or not 0 <= rank < machine_count:
             raise InvalidArgument(f"rank={rank!r} is outside [0, {machine_count} machines)")
         return list_rank_experts(placement, rank)
-
-    def _wrap_kernel_method(self, method: Callable[..., Any]) -> Callable[..., Any]:
-        @functools.wraps(method)
-        def call_with_lock(*arguments: Any, **options: Any) -> Any:
-            if not self._has_begun_warm_up:  # A request would get the warm-up's zeros.
-                raise Error(f"vLLM has called {method.__name__} before compile_or_warm_up_model")
-            with self._kernel_lock:
-                return method(*arguments, **options)
-
-        return call_with_lock
 
     def _connect_worker(self, device: Any) -> Client:
         rank, store = self._options.rank, self._store

@@ -18,6 +18,7 @@ from hulmesh._model_identity import (
     verify_digest,
 )
 from hulmesh.vllm._layers import LocalExperts, RemoteExperts
+from hulmesh.vllm._mapped_tensors import copy_mapped_tensor
 
 
 class ExpertStore:
@@ -95,6 +96,6 @@ class ExpertStore:
     def _read_expert(self, layer: int, expert: int) -> ExpertWeights:
         """The checkpoint is mapped, so a write to its files changes the tensors."""
         tensors = self._layers[layer].checkpoint_weights[expert]
-        copies = {name: tensor.clone() for name, tensor in tensors.items()}
+        copies = {name: copy_mapped_tensor(tensor) for name, tensor in tensors.items()}
         verify_digest((layer, expert), copies, self._digests[layer, expert])
         return copies

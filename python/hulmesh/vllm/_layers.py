@@ -1,11 +1,13 @@
 """The replacement of vLLM's expert layer, and the kernels of the experts that an engine holds."""
 
 import array
+import contextlib
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
+from vllm.model_executor.custom_op import op_registry_oot
 from vllm.model_executor.layers.fused_moe.expert_map_manager import ExpertMapManager
 from vllm.model_executor.layers.fused_moe.fused_moe_method_base import FusedMoEMethodBase
 from vllm.model_executor.layers.fused_moe.routed_experts import RoutedExperts
@@ -13,6 +15,11 @@ from vllm.model_executor.models.transformers.moe import TransformersRoutedExpert
 
 from hulmesh._model_identity import ExpertWeights
 from hulmesh.errors import InvalidArgument
+from hulmesh.vllm._mapped_tensors import count_unmapped_bytes
+from hulmesh.vllm._worker_calls import reject_call
+
+# A model's loader may convert small tensors, such as scales, which then stay in memory.
+_MAX_UNMAPPED_FRACTION = 0.25
 
 # The attributes of a layer that determine an expert's function, beside its weights.
 _FUNCTION_ATTRIBUTES = (
@@ -24,6 +31,16 @@ _FUNCTION_ATTRIBUTES = (
     "activation_situ_linear_beta",
     "qat_activation_key",
 )
+_MODULE_DICTIONARY_NAMES = {
+    name for name, value in vars(torch.nn.Module()).items() if isinstance(value, dict)
+}
+# These concern the checkpoint's names, several workers, or no pass at all.
+_UNCHECKED_ATTRIBUTES = {
+    "_initial_attributes",
+    "_is_mixtral_format",
+    "moe_config.skip_final_all_reduce",
+    "training",
+}
 
 
 class _ExchangeMethod(FusedMoEMethodBase):
@@ -96,6 +113,17 @@ class RemoteExperts(RoutedExperts):
         self.checkpoint_weights: list[ExpertWeights] = [{} for _ in range(self.global_num_experts)]
         # By the keys of `checkpoint_weights`: the parameter's name, `weight_name` and `shard_id`.
         self._loader_arguments: dict[str, tuple[str, str, str]] = {}
+        self._initial_attributes = self._list_attributes()
+
+    def _list_attributes(self) -> dict[str, Any]:
+        """Includes the parameters, buffers, submodules and hooks, and the configuration."""
+        attributes = {f"moe_config.{name}": each for name, each in vars(self.moe_config).items()}
+        for name, value in vars(self).items():
+            if name in _MODULE_DICTIONARY_NAMES:
+                attributes |= {f"{name}.{key}": each for key, each in value.items()}
+            else:
+                attributes[name] = value
+        return attributes
 
     def _check_support(self) -> None:
         names = [name for name, _ in self.named_parameters(recurse=False)]
@@ -123,7 +151,7 @@ class RemoteExperts(RoutedExperts):
         return_success: bool = False,
     ) -> bool | None:
         if hasattr(self, "exchange_tokens"):
-            raise InvalidArgument("served experts cannot change; restart the engine")
+            reject_call("weight_loader")
         (name,) = (name for name, each in self._parameters.items() if each is param)
         key = f"{name}.{shard_id}"
         self.checkpoint_weights[expert_id][key] = loaded_weight
@@ -131,6 +159,23 @@ class RemoteExperts(RoutedExperts):
         return True if return_success else None
 
     weight_loader.supports_moe_loading = True  # type: ignore[attr-defined]
+
+    def _save_to_state_dict(self, *arguments: Any) -> None:
+        if hasattr(self, "exchange_tokens"):
+            reject_call("state_dict")
+        super()._save_to_state_dict(*arguments)
+
+    def check_attributes(self) -> None:
+        """A kernel layer is vLLM's own class with this layer's arguments and `weight_loader` calls.
+        So it computes what this layer would, unless the model has changed anything else."""
+        initial, current = self._initial_attributes, self._list_attributes()
+        changed_names = initial.keys() ^ current.keys()
+        changed_names |= {name for name in current if initial.get(name) is not current[name]}
+        if changed_names := changed_names - _UNCHECKED_ATTRIBUTES:
+            raise InvalidArgument(
+                f"Hulmesh cannot serve {self.layer_name}, whose {sorted(changed_names)} the model "
+                "changes after its construction"
+            )
 
     def check_weights(self) -> None:
         """Also rejects a model whose loader writes parameters without `weight_loader`."""
@@ -140,6 +185,13 @@ class RemoteExperts(RoutedExperts):
                     f"vLLM has loaded the tensors {sorted(weights)} for expert {expert} of "
                     f"{self.layer_name}, and {sorted(self._loader_arguments)} for all experts"
                 )
+        tensors = [each for weights in self.checkpoint_weights for each in weights.values()]
+        byte_count = count_unmapped_bytes(tensors)
+        if byte_count > _MAX_UNMAPPED_FRACTION * sum(each.nbytes for each in tensors):
+            raise InvalidArgument(
+                f"vLLM has copied {byte_count} bytes of the experts of {self.layer_name} from the "
+                "checkpoint, which every engine would keep; use safetensors in the model's layout"
+            )
 
     def create_local_experts(self, weights: dict[int, ExpertWeights]) -> LocalExperts:
         """`weights` has copies of some `checkpoint_weights`, by expert."""
@@ -178,6 +230,14 @@ class _RemoteTransformersExperts(RemoteExperts, TransformersRoutedExperts):
     """For vLLM's Transformers back end, whose layer differs only in the names that it loads."""
 
 
-def register_layers() -> None:
-    RoutedExperts.register_oot(RemoteExperts)
-    TransformersRoutedExperts.register_oot(_RemoteTransformersExperts)
+@contextlib.contextmanager
+def replace_layers() -> Iterator[None]:
+    """The models that vLLM creates in the block have RemoteExperts."""
+    with contextlib.ExitStack() as cleanup:
+        for original, replacement in (
+            (RoutedExperts, RemoteExperts),
+            (TransformersRoutedExperts, _RemoteTransformersExperts),
+        ):
+            original.register_oot(replacement)
+            cleanup.callback(op_registry_oot.pop, original.__name__)
+        yield

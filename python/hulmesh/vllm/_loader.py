@@ -5,12 +5,27 @@ from typing import Any
 
 import torch
 import vllm
+from torch.utils.serialization import config as serialization_config
 from vllm.model_executor.model_loader import DefaultModelLoader
 
 from hulmesh.errors import InvalidArgument
 
 # The plug-in relies on internal interfaces, which change between minor releases.
 _VLLM_RELEASE = "0.36"
+# Of the sections of vLLM's configuration that are absent by default, those that leave the experts'
+# weights and passes as they are.
+_SUPPORTED_SECTIONS = (
+    "diffusion_config",
+    "ec_events_config",
+    "ec_transfer_config",
+    "engram_config",
+    "kv_events_config",
+    "kv_transfer_config",
+    "model_config",
+    "quant_config",
+    "reasoning_config",
+    "watermark_config",
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -37,15 +52,16 @@ def check_engine_config(config: Any) -> None:
         f"an engine of {parallel.world_size_across_dp} workers; start one engine for each": (
             parallel.world_size_across_dp > 1
         ),
-        "--enable-lora": config.lora_config is not None,
-        "--speculative-config": config.speculative_config is not None,
         "--enable-sleep-mode": config.model_config.enable_sleep_mode,
-        "--weight-transfer-config": config.weight_transfer_config is not None,
         "--enable-dbo or --ubatch-size": parallel.use_ubatching,
         f"--safetensors-load-strategy {config.load_config.safetensors_load_strategy}": (
             config.load_config.safetensors_load_strategy not in (None, "lazy", "prefetch")
         ),
     }
+    for field in dataclasses.fields(config):
+        if field.default is None and field.name not in _SUPPORTED_SECTIONS:
+            flag = "enable-lora" if field.name == "lora_config" else field.name.replace("_", "-")
+            problems[f"--{flag}"] = getattr(config, field.name) is not None
     if messages := [message for message, is_present in problems.items() if is_present]:
         raise InvalidArgument(f"--load-format hulmesh does not support {', nor '.join(messages)}")
 
@@ -70,10 +86,14 @@ class ModelLoader(DefaultModelLoader):
     def load_model(self, vllm_config: Any, model_config: Any, prefix: str = "") -> Any:
         # Every vLLM process imports this module, also one of another release.
         from hulmesh.vllm._engine import Engine
+        from hulmesh.vllm._layers import replace_layers
+        from hulmesh.vllm._worker_calls import find_worker
 
         check_engine_config(vllm_config)
         engine = Engine(vllm_config, self._options)
-        model = super().load_model(vllm_config, model_config, prefix)
-        engine.attach_model(model)
+        # By default, only safetensors are mapped.
+        with replace_layers(), serialization_config.patch("load.mmap", True):
+            model = super().load_model(vllm_config, model_config, prefix)
+        engine.attach_model(model, find_worker())
         model.hulmesh_engine = engine
         return model

@@ -9,7 +9,7 @@ from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.v1.executor.uniproc_executor import UniProcExecutor
 
 from hulmesh.errors import Error
-from hulmesh.vllm import LOAD_FORMAT
+from hulmesh.vllm._flags import complete_flags, make_loader_flags
 
 
 def parse_engine_arguments() -> EngineArgs:
@@ -23,11 +23,10 @@ def parse_engine_arguments() -> EngineArgs:
     parser.add_argument("--state-dir", required=True, help="that of the running cluster")
     parser.add_argument("--rank", type=int, required=True, help="the machine to serve")
     arguments, vllm_flags = parser.parse_known_args()
-    flags = [f"--model={arguments.model}", "--dtype=bfloat16", "--enforce-eager", *vllm_flags]
-    values = EngineArgs.add_cli_args(FlexibleArgumentParser(prog=parser.prog)).parse_args(flags)
-    values.load_format = LOAD_FORMAT
-    values.model_loader_extra_config = {"state_dir": arguments.state_dir, "rank": arguments.rank}
-    return EngineArgs.from_cli_args(values)
+    vllm_parser = EngineArgs.add_cli_args(FlexibleArgumentParser(prog=parser.prog))
+    flags = complete_flags(vllm_parser, [f"--model={arguments.model}", *vllm_flags])
+    flags += make_loader_flags(state_dir=arguments.state_dir, rank=arguments.rank)
+    return EngineArgs.from_cli_args(vllm_parser.parse_args(flags))
 
 
 def main() -> None:
