@@ -96,6 +96,12 @@ enum class StepEvent : std::uint8_t {
 // ranks. It fails with FailureKind::kMismatch if the job has committed that index or a higher one.
 enum class StepRole : std::uint8_t { kOrdinary, kIterationEntry, kIterationCommit };
 
+// What has happened since a client's latest acknowledged StepRole::kIterationEntry.
+struct IterationProgress {
+  std::vector<int> lost_ranks;   // Of that step and all acknowledged later ones.
+  bool has_failed_step = false;  // One has failed, and no later one has committed.
+};
+
 struct StepOptions {
   int layer = 0;
   std::optional<Timeout> timeout;  // From the call, including any wait for the window.
@@ -235,9 +241,7 @@ class Client {
   // the next call pairs with the other ranks' next call after their Synchronize, however many each
   // had submitted.
   std::vector<int> Synchronize(std::optional<Timeout> timeout = {});
-  // Returns the ranks that the latest acknowledged StepRole::kIterationEntry, or any acknowledged
-  // step after it, has lost.
-  [[nodiscard]] std::vector<int> GetIterationLostRanks() const;
+  [[nodiscard]] IterationProgress GetIterationProgress() const;
 
   // The first half of a step in which the caller runs the experts between two calls. Returns when
   // all tokens have arrived. Requires `--expert-mode client`, and that the group includes the hosts
@@ -291,8 +295,8 @@ class Client {
 
   // Returns the final outcome of a step, and records a step that no machine has in flight as
   // failed. For an undecided call of this client, discards the thread's earlier open handles.
-  // Throws OutcomeUnknown at the timeout, ResultExpired, or InvalidArgument for a ticket that only
-  // another client knows.
+  // Throws OutcomeUnknown at the timeout, ResultExpired, or InvalidArgument for kNoTicket, and for
+  // a ticket that is incomplete, of another cluster, or known only to another client.
   StepOutcome GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout = {});
   // Reads the stored results of any rank through any live node, and verifies their digest. Throws
   // StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable, or InvalidArgument for an

@@ -119,9 +119,12 @@ struct StepResult {
 struct StepTicket {
   std::uint64_t job = 0;  // 0 for a call without an index in its job.
   std::uint64_t index = 0;
-  std::uint64_t client =
-      0;  // If 0, the ticket also matches a process that has replaced the client.
+  std::uint64_t client = 0;
+  std::uint64_t cluster = 0;
 };
+
+// Of a non-durable step, a placement or a model id, whose outcome the cluster does not record.
+inline constexpr StepTicket kNoTicket{0, kNoStep};
 
 // Why a step failed.
 enum class FailureKind : std::uint8_t {

@@ -14,7 +14,7 @@ The scope read the losses from its own `synchronize`, which reports each only on
 
 ## Fix
 
-The client collects the lost ranks since the latest entry step separately (`Client::GetIterationLostRanks`).
+The client collects the lost ranks since the latest entry step separately (`Client::GetIterationProgress`).
 
 ## Cost
 

@@ -21,7 +21,7 @@ rank. From there on, its tickets resolve as failed, without a step. A record las
 
 ## Cost
 
-A ticket has a third element, and differs between the ranks of a call. A pair is still accepted, without this protection. The snapshot has a
+A ticket has a third element, and differs between the ranks of a call. Up to version 0.5.0 a pair was still accepted, and three of four such tickets resolved to the successor's commits; an incomplete ticket now raises `InvalidArgument`. The snapshot has a
 further trailing field, with 32 bytes for each replaced client.
 
 ## Test

@@ -34,8 +34,9 @@ def run_program(*arguments: object, lock_path: object = None, **options: object)
     command = [*prefix, str(PROGRAM_PATH), *map(str, arguments)]
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
-        if value is not None and value is not False:
-            command.append(flag if value is True else f"{flag}={value}")
+        if value is not None:
+            text = "false" if value is False else value
+            command.append(flag if value is True else f"{flag}={text}")
     process = subprocess.run(command, capture_output=True, text=True, check=False)
     if process.returncode != 0:
         raise Error(process.stderr.strip() or f"{command} exited with code {process.returncode}")

@@ -27,6 +27,14 @@ _RETRIED_REASONS = (
 )
 
 
+def is_known_to_peers(job: Job, error: BaseException | None) -> bool:
+    """Returns whether `error` is a failure of `job`. A StepFailed can also be another client's."""
+    if not isinstance(error, StepFailed):
+        return False
+    _, has_failed_step = job._native.get_iteration_progress()
+    return has_failed_step
+
+
 class Iteration:
     """The context manager of `Client.run_iteration`.
 
@@ -59,7 +67,8 @@ class Iteration:
             return self._abort(error)
         try:
             self._job.synchronize(timeout=self._timeout)
-            self._check_lost_ranks(self._job._native.get_iteration_lost_ranks())
+            lost_ranks, _ = self._job._native.get_iteration_progress()
+            self._check_lost_ranks(lost_ranks)
         except BaseException as step_error:
             self._abort(step_error)
             raise
@@ -132,7 +141,7 @@ class Iteration:
         """Fails the other ranks' next step, so that they do not wait for their timeout."""
         with contextlib.suppress(Error):  # The client may be closed.
             self._job._backward_state.discard_open_step()
-            if not isinstance(error, StepFailed):
+            if not is_known_to_peers(self._job, error):
                 reason = f"iteration {self._index} raised {error!r}"
                 self._job.reject_step(reason, timeout=self._timeout)
         if isinstance(error, Exception):  # An interrupt or an exit must not wait.

@@ -332,15 +332,15 @@ class Client:
             seconds = seconds and max(seconds - (time.monotonic() - start_time), 0)
         elif isinstance(ticket, OutcomeUnknown):
             ticket = ticket.ticket
-        if not isinstance(ticket, Sequence) or len(ticket) not in (2, 3):
+        if not isinstance(ticket, Sequence) or len(ticket) not in (2, 3, 4):
             raise InvalidArgument(
                 f"ticket={ticket!r} is not a StepTicket, an OutcomeUnknown or a PendingStep"
             )
-        job, index, client = (
+        job, index, client, cluster = (
             convert_unsigned(each, "ticket field") for each in StepTicket(*ticket)
         )
         step, is_committed, message, ranks, reason = self._native.get_outcome(
-            (job, index, client), seconds
+            (job, index, client, cluster), seconds
         )
         return StepOutcome(
             step, is_committed, message, ranks, None if is_committed else FailureReason(reason)

@@ -13,7 +13,8 @@ class StepTicket(NamedTuple):
 
     job: int
     call_index: int
-    client: int = 0  # If 0, the ticket also matches a process that has replaced the client.
+    client: int = 0  # `get_outcome` needs this field and the next.
+    cluster: int = 0
 
 
 class FailureReason(enum.IntEnum):

@@ -17,7 +17,7 @@
 namespace hulmesh::python {
 
 using Seconds = std::optional<double>;
-using TicketTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
+using TicketTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
 using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 
 [[nodiscard]] inline std::optional<Timeout> ConvertTimeout(Seconds seconds) {
@@ -33,7 +33,7 @@ using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 }
 
 [[nodiscard]] inline TicketTuple ConvertTicket(const StepTicket& ticket) {
-  return {ticket.job, ticket.index, ticket.client};
+  return {ticket.job, ticket.index, ticket.client, ticket.cluster};
 }
 
 // Replaces invalid UTF-8, which a C++ client or an earlier release may have stored. Needs the GIL.
@@ -47,6 +47,10 @@ using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 
 void BindResults(pybind11::module_& module);
 void BindSteps(pybind11::module_& module, ClientClass& client_class);
+
+// Makes the exit of the interpreter wait for `callback`, which must outlive the result.
+[[nodiscard]] std::function<void()> WrapUpdateCallback(const std::function<void()>& callback);
+
 void BindConnect(pybind11::module_& module);
 
 }  // namespace hulmesh::python

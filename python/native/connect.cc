@@ -24,7 +24,7 @@ void AdoptThread() {
     py::gil_scoped_release release;
   };
   thread_local const PythonThreadState thread_state;
-  GilRelease::MarkClientThread();
+  GilRelease::SetClientThread(true);
 }
 
 // Counts a call of a worker's Python function, none of which may run when the interpreter ends.
@@ -123,6 +123,20 @@ std::shared_ptr<Client> Connect(const std::string& state_directory, ClientOption
 
 }  // namespace
 
+std::function<void()> WrapUpdateCallback(const std::function<void()>& callback) {
+  if (!callback) return {};
+  return [&callback] {
+    // The exit would otherwise suspend the thread in a call that `callback` makes, and wait for it.
+    struct ClientThreadScope {
+      ~ClientThreadScope() { GilRelease::SetClientThread(was_client_thread); }
+      const bool was_client_thread = GilRelease::SetClientThread(true);
+    };
+    const RunningCallback running;
+    const ClientThreadScope scope;
+    callback();
+  };
+}
+
 void BindConnect(py::module_& module) {
   py::class_<ClientOptions>(module, "ClientOptions")
       .def(py::init())
@@ -153,6 +167,7 @@ void BindConnect(py::module_& module) {
   module.def("find_launch_id", [] { return DecodeText(FindLaunchId()); });
   module.def("stop_callbacks", RunningCallback::StopAll);
   pthread_atfork(nullptr, nullptr, RunningCallback::HandleFork);
+  pthread_atfork(nullptr, nullptr, GilRelease::HandleFork);
 }
 
 }  // namespace hulmesh::python

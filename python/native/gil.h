@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <thread>
+#include <utility>
 
 namespace hulmesh::python {
 
@@ -16,12 +17,17 @@ namespace hulmesh::python {
 // aborts the process in a destructor.
 class GilRelease {
  public:
-  GilRelease() : state_(PyEval_SaveThread()) { blocked_thread_count += is_client_thread ? 0 : 1; }
+  GilRelease() : state_(PyEval_SaveThread()) {
+    if (is_client_thread) return;
+    ++blocked_thread_count;
+    ++own_blocked_count;
+  }
   GilRelease(const GilRelease&) = delete;
   GilRelease& operator=(const GilRelease&) = delete;
   ~GilRelease() {
     if (!is_client_thread) {
       --blocked_thread_count;
+      --own_blocked_count;
       const std::thread::id thread = exiting_thread;
       if (thread != std::thread::id() && thread != std::this_thread::get_id()) SuspendThread();
     }
@@ -38,8 +44,12 @@ class GilRelease {
     return blocked_thread_count > 0;
   }
 
-  // Exempts a thread of the C++ client, for which Client::Close waits.
-  static void MarkClientThread() { is_client_thread = true; }
+  // Exempts a thread for which the exit waits, such as one of the C++ client. Returns the previous
+  // value.
+  static bool SetClientThread(bool value) { return std::exchange(is_client_thread, value); }
+
+  // A forked child has only the calling thread.
+  static void HandleFork() { blocked_thread_count = own_blocked_count; }
 
  private:
   [[noreturn]] static void SuspendThread() {
@@ -48,6 +58,7 @@ class GilRelease {
 
   static inline std::atomic<std::thread::id> exiting_thread;
   static inline std::atomic<int> blocked_thread_count;
+  static inline thread_local int own_blocked_count = 0;
   static inline thread_local bool is_client_thread = false;
 
   PyThreadState* state_;

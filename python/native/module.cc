@@ -30,13 +30,15 @@ void BindRequests(ClientClass& client_class) {
       .def("set_model_id",
            [](Client& client, const std::string& model_id,
               const std::function<void()>& update_weights, Seconds timeout) {
-             CallWithoutGil(
-                 [&] { client.SetModelId(model_id, update_weights, ConvertTimeout(timeout)); });
+             CallWithoutGil([&] {
+               client.SetModelId(model_id, WrapUpdateCallback(update_weights),
+                                 ConvertTimeout(timeout));
+             });
            })
       .def("get_outcome",
            [](Client& client, const TicketTuple& ticket, Seconds timeout) {
-             const auto [job, index, client_id] = ticket;
-             const StepTicket step_ticket{job, index, client_id};
+             const auto [job, index, client_id, cluster] = ticket;
+             const StepTicket step_ticket{job, index, client_id, cluster};
              const StepOutcome outcome = CallWithoutGil(
                  [&] { return client.GetOutcome(step_ticket, ConvertTimeout(timeout)); });
              return std::tuple(ConvertStep(outcome.step), outcome.is_committed,

@@ -9,9 +9,13 @@ namespace {
 
 template <typename... Arguments>
 void SetPythonError(const char* name, const Error& error, Arguments&&... arguments) {
-  const py::object type = py::module_::import("hulmesh.errors").attr(name);
-  const py::object message = DecodeText(error.what());
-  PyErr_SetObject(type.ptr(), type(message, std::forward<Arguments>(arguments)...).ptr());
+  try {
+    const py::object type = py::module_::import("hulmesh.errors").attr(name);
+    const py::object message = DecodeText(error.what());
+    PyErr_SetObject(type.ptr(), type(message, std::forward<Arguments>(arguments)...).ptr());
+  } catch (py::error_already_set& interrupt) {
+    interrupt.restore();  // Of a signal handler. pybind11 would discard it.
+  }
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 prescribes the signature.

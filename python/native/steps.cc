@@ -270,7 +270,13 @@ void BindSteps(py::module_& module, ClientClass& client_class) {
                                         .min_rank_count = min_rank_count});
           },
           ReleaseGil())
-      .def("get_iteration_lost_ranks", &Client::GetIterationLostRanks, ReleaseGil())
+      .def(
+          "get_iteration_progress",
+          [](const Client& client) {
+            IterationProgress progress = client.GetIterationProgress();
+            return std::pair(std::move(progress.lost_ranks), progress.has_failed_step);
+          },
+          ReleaseGil())
       .def("record_interrupt", &Client::RecordInterrupt, ReleaseGil())
       .def(
           "reject_step",

@@ -214,6 +214,17 @@ def test_ranks_that_disagree_on_lost_ranks_have_one_outcome(clients):  # JB525
     assert_iteration_commits(clients[:2], 0, allow_lost_ranks=True)
 
 
+def test_failure_of_another_client_in_the_block_reaches_the_peers(clients):  # JB528
+    def run_rank(rank, client):
+        with pytest.raises(hulmesh.IterationFailed) as caught, client.run_iteration(0):
+            if rank == 0:
+                raise hulmesh.StepFailed("a step of another job", 1, FailureReason.TIMEOUT)
+        return str(caught.value)
+
+    assert all("a step of another job" in each for each in run_ranks(clients, run_rank))
+    assert_iteration_commits(clients, 0)
+
+
 def test_lost_client_does_not_commit_with_the_other_ranks():  # CN130
     """The client of a dead machine gets the outcomes of its peers' steps through another one."""
     with start_small_cluster("2x2x1", allow_faults=True) as own:
@@ -376,8 +387,8 @@ def test_commit_that_outlasts_its_timeout_has_the_outcome_of_the_other_ranks(cli
     def take_step_and_time_out(*arguments):
         with contextlib.suppress(hulmesh.StepFailed):
             native.take_iteration_step(*arguments)
-        job, index, client = tickets[0]
-        raise hulmesh.OutcomeUnknown("timeout", (job, index + 1, client))
+        ticket = tickets[0]._replace(call_index=tickets[0].call_index + 1)
+        raise hulmesh.OutcomeUnknown("timeout", ticket)
 
     def run_rank(rank, client):
         with contextlib.suppress(hulmesh.IterationFailed, MemoryError):

@@ -13,6 +13,7 @@ from python_support import (
     make_batches,
     run_negating_expert,
     run_scaling_expert,
+    run_script,
     start_small_cluster,
 )
 
@@ -218,3 +219,53 @@ def test_invalid_model_id_changes_nothing():
                 worker.update(model_id)
         batches = make_batches(worker.client, 8)
         assert_results_equal(worker.client.exchange(batches), batches, expert_fn=run_scaling_expert)
+
+
+def test_change_after_a_failure_in_a_pipeline_fails_no_further_step():  # JB503
+    def run_rank(rank):
+        with cluster.connect([rank], world=[0, 1], model_id="v1") as client:
+            client.exchange({})
+            for _ in range(4 if rank == 0 else 1):
+                client.submit({}, label=rank)
+            with pytest.raises(hulmesh.StepFailed):
+                client.synchronize()
+            barrier.wait()
+            client.set_model_id("v2")
+            return client.exchange({}).step
+
+    barrier = threading.Barrier(2, timeout=120)
+    with start_small_cluster("2x1x1") as cluster, ThreadPoolExecutor() as executor:
+        assert len(set(executor.map(run_rank, [0, 1]))) == 1
+
+
+def test_close_within_an_update_does_not_wait_for_a_blocked_load():  # JB416
+    script = """
+import contextlib
+def update_weights():
+    with hulmesh.connect(sys.argv[1]) as client, contextlib.suppress(hulmesh.Error):
+        client.apply_placement([client.get_placement()[0][::-1]], timeout=1)
+    worker.close()
+    print("closed")
+worker = hulmesh.connect(sys.argv[1], [0, 1], expert_fn=print, load_fn=lambda *_: None)
+with contextlib.suppress(hulmesh.InvalidArgument):
+    worker.set_model_id("v2", update_weights)
+"""
+    with start_small_cluster("2x1x1", expert_mode="client") as cluster:
+        assert run_script(script, cluster.state_dir, check=True).stdout == "closed\n"
+
+
+def test_exit_waits_for_the_update_of_a_daemon_thread():  # JB412
+    script = """
+import contextlib, threading, time
+def update_weights():
+    is_updating.set()
+    time.sleep(1)
+    with contextlib.suppress(hulmesh.Error):
+        worker.get_placement()
+    print("updated", flush=True)
+worker, is_updating = hulmesh.connect(sys.argv[1], [0, 1], expert_fn=print), threading.Event()
+threading.Thread(target=worker.set_model_id, args=("v2", update_weights), daemon=True).start()
+is_updating.wait()
+"""
+    with start_small_cluster("2x1x1", expert_mode="client") as cluster:
+        assert run_script(script, cluster.state_dir, check=True).stdout == "updated\n"

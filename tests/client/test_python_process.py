@@ -1,6 +1,7 @@
 """Signals, forks, memory and the exit of a process that uses Hulmesh."""
 
 import gc
+import json
 import re
 import time
 import weakref
@@ -165,3 +166,46 @@ os.kill(os.getpid(), signal.SIGKILL)
 def test_extension_does_not_load_libxxhash():
     # That of a conda environment lacks functions of Debian's.
     assert b"libxxhash.so" not in Path(hulmesh._native.__file__).read_bytes()
+
+
+def test_exit_of_a_forked_child_waits_for_its_own_steps():  # JB425
+    """Only the parent has a thread that is blocked in a call."""
+    script = """
+import threading, time
+def run_expert(layer, expert, rows):
+    time.sleep(0.2)
+    return rows
+worker = hulmesh.connect(sys.argv[1], [0, 1], expert_fn=run_expert)
+thread = threading.Thread(target=worker.serve)
+thread.start()
+time.sleep(0.5)
+if os.fork() == 0:
+    import numpy as np
+    client = hulmesh.connect(sys.argv[1], [0])
+    batch = np.zeros((1, 64), np.uint16), np.arange(4)[None], np.ones((1, 4), np.float32)
+    print(*client.submit({0: batch}).ticket)
+else:
+    os.wait()
+    worker.stop_serving()
+"""
+    with start_small_cluster("2x1x1", expert_mode="client") as own:
+        ticket = [int(each) for each in run_script(script, own.state_dir).stdout.split()]
+        with own.connect([]) as observer:
+            assert observer.get_outcome(ticket).is_committed
+
+
+def test_interrupt_while_an_exception_is_created_is_not_lost(cluster, monkeypatch):  # JB419
+    def interrupt(*arguments):
+        raise KeyboardInterrupt
+
+    with cluster.connect([0]) as client:
+        monkeypatch.setattr(hulmesh.InvalidArgument, "__init__", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            client.fetch(0, 999)
+
+
+def test_local_cluster_passes_false_flags():  # OP532
+    with start_small_cluster("2x1x1", fsync=False, allow_faults=False) as own:
+        assert json.loads((own.state_dir / "cluster.json").read_text())["fsync"] is False
+    with pytest.raises(hulmesh.Error, match="--compression: false not in"):
+        start_small_cluster("2x1x1", compression=False)

@@ -59,9 +59,86 @@ def test_ticket_of_a_dead_process_never_resolves_to_a_step_of_its_successor(clus
     wait_until(lambda: not cluster.get_status()["jobs"])
     with cluster.connect([]) as observer:
         assert [observer.get_outcome(ticket) for ticket in tickets] == outcomes
-        assert (
-            observer.get_outcome(committed).step == observer.get_outcome(committed[:2]).step == step
+        assert observer.get_outcome(committed).step == step
+        for field_count in (2, 3):  # JB5
+            with pytest.raises(hulmesh.InvalidArgument, match="keep all of its fields"):
+                observer.get_outcome(tickets[-1][:field_count])
+
+
+def test_ticket_of_another_cluster_resolves_to_no_outcome(cluster):  # JB502
+    with start_small_cluster("2x1x1") as other, other.connect([0]) as client:
+        (ticket,) = submit_calls(client, 1)
+    with cluster.connect([0]) as client, cluster.connect([]) as observer:
+        assert submit_calls(client, 1)[0][:2] == ticket[:2]
+        for each in (client, observer):
+            with pytest.raises(hulmesh.InvalidArgument, match="the ticket is of cluster"):
+                each.get_outcome(ticket)
+        assert client.synchronize() == []
+
+
+def test_change_of_the_model_id_has_no_outcome_to_query(cluster):  # JB408
+    with cluster.connect([0], model_id="v1") as client:
+        for member in (0, 1):
+            cluster.inject_fault("pause", etcd_member=member)
+        with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+            client.set_model_id("v2", timeout=0.5)
+        for member in (0, 1):
+            cluster.inject_fault("resume", etcd_member=member)
+        with pytest.raises(hulmesh.InvalidArgument, match="repeat set_model_id"):
+            client.get_outcome(unknown.value)
+
+
+@contextlib.contextmanager
+def connect_beside_blocked_worker(**options):
+    """Yields a client, and the event for which its experts wait."""
+    may_reply = threading.Event()
+
+    def run_expert(layer, expert, rows):
+        may_reply.wait()
+        return rows
+
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        cluster.connect(expert_fn=run_expert),
+        cluster.connect([0], **options) as client,
+    ):
+        try:
+            yield client, may_reply
+        finally:
+            may_reply.set()
+
+
+def test_timeout_of_a_non_durable_synchronize_has_no_outcome_to_query():  # JB407
+    with connect_beside_blocked_worker(durable=False) as (client, may_reply):
+        step = client.submit(make_batches(client, 3))
+        with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+            client.synchronize(timeout=0.1)
+        with pytest.raises(hulmesh.InvalidArgument, match="not durable"):
+            client.get_outcome(unknown.value)
+        may_reply.set()
+        assert len(step.result()[0].output) == len(
+            client.exchange(make_batches(client, 3))[0].output
         )
+
+
+def test_cancellation_reports_no_failure_of_another_non_durable_step():  # JB500
+    with connect_beside_blocked_worker(durable=False) as (client, _):
+        steps = [client.submit(make_batches(client, 3)) for _ in range(2)]
+        steps[0].cancel()
+        with pytest.raises(hulmesh.StepFailed):
+            client.synchronize()
+
+
+def test_outcome_of_a_later_call_reports_no_earlier_failure_without_peers():  # JB501
+    with connect_beside_blocked_worker() as (client, may_reply):
+        client.submit(make_batches(client, 3), timeout=2)
+        second = client.submit(make_batches(client, 3))
+        second.cancel()
+        assert not client.get_outcome(second).is_committed
+        may_reply.set()
+        client.exchange({})
+        with pytest.raises(hulmesh.StepFailed):
+            client.synchronize()
 
 
 def test_call_that_its_ended_job_never_decided_has_failed(cluster):

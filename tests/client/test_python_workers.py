@@ -297,3 +297,18 @@ def test_expert_function_never_runs_after_close(cluster):
         step.result()
         time.sleep(0.5)
         assert events[-1] == "closed"
+
+
+def test_worker_that_waits_to_join_its_job_serves_a_restarted_machine():  # JB504
+    options = {"world": range(4), "expert_fn": run_scaling_expert}
+    with (
+        start_small_cluster("2x2x1", expert_mode="client", allow_faults=True) as own,
+        own.connect([0, 1], **options),
+    ):
+        own.connect([2, 3], **options).close()
+        with own.connect([2, 3], **options), own.connect([0]) as client:
+            own.inject_fault("kill", machine=3)
+            wait_until(lambda: own.get_status()["member_count"] == 3)
+            own.inject_fault("restart", machine=3)
+            batches = make_batches(client, 40)
+            wait_until(lambda: not client.exchange(batches, allow_refused=True)[0].refused.any())

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+import hulmesh
 from hosts_support import MIN_RECOVERED_STEP, parse_next_step, run_in_parallel
 from python_support import wait_until
 
@@ -301,3 +302,19 @@ def test_member_whose_data_is_deleted_exits_and_rejoins(create_hosts, tmp_path):
     hosts.wait_until_healthy()
     assert list((tmp_path / "a/etcd/0/data").rglob("*.wal"))
     hosts.assert_stored(*result)
+
+
+def test_worker_that_cannot_load_experts_is_rejected_after_a_recovery(create_hosts, tmp_path):
+    """PL500. The recovery may have reverted the placement for which the worker has started."""
+    hosts = create_hosts("--expert-mode=client")
+    run_in_parallel(hosts.start, "abc")
+    with hulmesh.connect(
+        tmp_path / "a", [0], expert_fn=print, model_id="v1", fixed_placement=True
+    ) as worker:
+        hosts.stop_all()
+        for path in ("b/etcd/1/data", "c/etcd/2/data"):
+            shutil.rmtree(tmp_path / path)
+        hosts.run("a", "recover", "--accept-loss")
+        run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
+        with pytest.raises(hulmesh.ClientRejected, match="was recovered after this client"):
+            worker.serve(60)

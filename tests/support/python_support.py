@@ -15,7 +15,7 @@ from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 
 def add_model_id(options):
     """Makes the experts of a test one model, unless `options` has a `model_id`, such as None."""
-    has_experts = options.get("expert_fn") or options.get("batched_expert_fn")
+    has_experts = any(options.get(name) is not None for name in ("expert_fn", "batched_expert_fn"))
     return {"model_id": "model"} | options if has_experts else options
 
 

@@ -84,7 +84,7 @@ PendingStep::~PendingStep() {
 
 StepTicket PendingStep::GetTicket(std::optional<Timeout> timeout) const {
   core_->RequireOwnProcess();
-  if (!core_->GetGroup().session.is_durable) return {0, kNoStep};
+  if (!core_->GetGroup().session.is_durable) return kNoTicket;
   core_->WaitInterruptibly(
       timeout ? MakeDeadline(*timeout) : TimePoint::max(),
       [&](TimePoint end) {
@@ -242,11 +242,9 @@ std::vector<int> Client::Synchronize(std::optional<Timeout> timeout) {
   return core_->Synchronize(timeout);
 }
 
-std::vector<int> Client::GetIterationLostRanks() const {
+IterationProgress Client::GetIterationProgress() const {
   core_->RequireOwnProcess();
-  if (GetRanks().empty()) return {};
-  const std::vector<MachineId> ranks = core_->GetDriver().GetIterationLostRanks().ToVector();
-  return {ranks.begin(), ranks.end()};
+  return GetRanks().empty() ? IterationProgress{} : core_->GetDriver().GetIterationProgress();
 }
 
 DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepOptions& options) {

@@ -278,7 +278,7 @@ bool ClientCore::WaitOrCancelStep(const StepPointer& step, bool ClientCall::*fla
   } catch (...) {
     CancelStep(step, "was interrupted");
     GetDriver().Update([&](ClientSession& session, Time) {
-      if (step->IsWithdrawn()) session.RecordErrorDelivery(step);
+      if (step->IsWithdrawn()) session.RecordErrorDelivery(step, /*is_thrown=*/false);
     });
     throw;
   }
@@ -420,7 +420,7 @@ void ClientCore::SetModelId(const std::string& model_id,
         fmt::format("this client has model_id='{}', which the cluster has not recorded within the "
                     "timeout; call set_model_id with it again to wait longer",
                     model_id),
-        {});
+        kNoTicket);
   }
   WaitForSession(&ClientSession::AreAllRanksConfirmed,
                  std::min(deadline, MakeDeadline(kNodeTimeout)));

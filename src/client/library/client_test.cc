@@ -788,7 +788,9 @@ TEST_F(ClientTest, FetchesRankThatEarlyOutputsHaveOmittedIntoItsOwnMemory) {
 TEST_F(ClientTest, WaitsLongerForAnOutcomeAfterEachSlowAnswer) {
   Connect();
   KillNode(1);
-  auto outcome = std::async(std::launch::async, [&] { return client_->GetOutcome({kJob + 1, 0}); });
+  auto outcome = std::async(std::launch::async, [&] {
+    return client_->GetOutcome({kJob + 1, 0, 1, 1});
+  });
   // Each answer comes only once the client has waited for over a second on that connection.
   pollfd listener{.fd = listeners_[0].Get(), .events = POLLIN};
   while (outcome.wait_for(Timeout(0)) != std::future_status::ready) {

@@ -169,7 +169,7 @@ bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
   } catch (const Error& error) {
     if (!is_sent) throw;
     throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()),
-                         {.index = UINT64_MAX});
+                         kNoTicket);
   }
   if (reply.error == kOutdatedBasisError) return false;
   Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
@@ -195,9 +195,10 @@ DemandStatistics ClusterRequests::GetDemand(int layer, const RequestLimits& limi
       .statistics;
 }
 
-std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, ClientId client,
+std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, const StepTicket& ticket,
                                                      const RequestLimits& limits) {
-  const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true, client});
+  const Bytes query =
+      EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true, ticket.client});
   std::optional<Outcome> outcome;
   Timeout idle_timeout = kNodeTimeout;  // An old outcome takes several reads from etcd.
   const auto handle_message = [&](const ClientMessageView& message) {
@@ -211,6 +212,11 @@ std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, ClientI
   while (true) {
     try {
       RepeatAttempts("the outcome", limits, [&](NodeSession& session) {
+        const ClusterId cluster = session.GetWelcome().cluster;
+        Require(ticket.cluster == cluster,
+                "the ticket is of cluster {:016x}, but this is cluster {:016x}, which cannot know "
+                "its outcome",
+                ticket.cluster, cluster);
         const TimePoint idle_deadline = MakeDeadline(idle_timeout);
         if (session.SendRequest(query, idle_timeout, handle_message)) return true;
         if (Clock::now() >= idle_deadline) idle_timeout *= 2;

@@ -40,7 +40,7 @@ class ClusterRequests {
   // Waits for the outcome, also while no node is running, and has a call that no machine has in
   // flight recorded as failed. Throws ResultExpired.
   // Returns std::nullopt if the call of `client` gets no step.
-  [[nodiscard]] std::optional<Outcome> QueryOutcome(const CallId& call, ClientId client,
+  [[nodiscard]] std::optional<Outcome> QueryOutcome(const CallId& call, const StepTicket& ticket,
                                                     const RequestLimits& limits);
   // Throws as Client::Fetch does. With `is_committed`, it waits for a node that knows the outcome.
   [[nodiscard]] FetchedResults Fetch(StepId step, MachineId rank, bool is_committed,

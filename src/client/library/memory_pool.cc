@@ -1,9 +1,11 @@
 #include "client/library/memory_pool.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
+#include <mutex>
 
 #include "base/backlog_copy.h"
 #include "io/memory_usage.h"
@@ -18,6 +20,17 @@ constexpr std::size_t kMinAdmittedBytes = 1 << 20;
 constexpr std::size_t kMarginBytes = 8 << 20;
 constexpr std::size_t kMinSegmentBytes = 16 << 10;
 constexpr std::size_t kMaxSegmentBytes = 4 << 20;
+
+// Guards all pools. A fork waits for it, so the child can use and destroy those that it inherits.
+// It is never destroyed, since other threads may free rows while the process exits.
+std::mutex& GetPoolMutex() {
+  static std::mutex* const mutex = new std::mutex;
+  return *mutex;
+}
+
+[[maybe_unused]] const int kForkHandlerResult =
+    pthread_atfork([] { GetPoolMutex().lock(); }, [] { GetPoolMutex().unlock(); },
+                   [] { GetPoolMutex().unlock(); });
 
 }  // namespace
 
@@ -38,7 +51,7 @@ std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::siz
 }
 
 MemoryPool::Mapping MemoryPool::TakeFreeMapping(std::size_t byte_count) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(GetPoolMutex());
   // The latest one is most likely in the cache.
   const auto found = std::find_if(
       free_mappings_.rbegin(), free_mappings_.rend(),
@@ -59,7 +72,7 @@ MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_
       void* const address =
           mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
       if (address != MAP_FAILED) {
-        const std::lock_guard lock(mutex_);
+        const std::lock_guard lock(GetPoolMutex());
         peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_ += size);
         return {address, Unmapper{size}};
       }
@@ -72,20 +85,20 @@ MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_
 }
 
 void MemoryPool::UnmapFreeMappings() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(GetPoolMutex());
   free_mappings_.clear();
   free_bytes_ = 0;
 }
 
 std::uint64_t MemoryPool::MeasureAvailableBytes() {
   const std::uint64_t byte_count = MeasureMappableMemory();
-  if (const std::lock_guard lock(mutex_); 2 * free_bytes_ <= byte_count) return byte_count;
+  if (const std::lock_guard lock(GetPoolMutex()); 2 * free_bytes_ <= byte_count) return byte_count;
   UnmapFreeMappings();
   return MeasureMappableMemory();
 }
 
 void MemoryPool::ReturnMapping(Mapping mapping) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(GetPoolMutex());
   used_bytes_ -= mapping.get_deleter().byte_count;
   free_bytes_ += mapping.get_deleter().byte_count;
   free_mappings_.push_back(std::move(mapping));

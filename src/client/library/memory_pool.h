@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "protocol/client_messages.h"
@@ -12,7 +11,7 @@ namespace hulmesh::internal {
 
 // Provides memory for rows and reuses it, since a page fault costs more than copying the page. It
 // keeps at most twice as many free bytes as were once in use together.
-// Create it with std::make_shared. Thread-safe.
+// Create it with std::make_shared. Thread-safe, and usable in a forked child.
 class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
  public:
   // Returns uninitialized memory, which may outlive the pool. Throws Error, with both sizes, if the
@@ -41,7 +40,6 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   void UnmapFreeMappings();
   void ReturnMapping(Mapping mapping);
 
-  std::mutex mutex_;
   std::deque<Mapping> free_mappings_;  // Oldest first.
   std::size_t free_bytes_ = 0;
   std::size_t used_bytes_ = 0;

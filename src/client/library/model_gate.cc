@@ -22,7 +22,7 @@ ModelGate::ExpertScope::~ExpertScope() {
 
 ModelGate::LoadScope::LoadScope(ModelGate& gate) : gate_(gate) {
   std::unique_lock lock(gate.mutex_);
-  gate.has_changed_.wait(lock, [&] { return !gate.is_closed_; });
+  gate.has_changed_.wait(lock, [&] { return !gate.is_closed_ || gate.is_shut_down_; });
   ++gate.load_scope_count_;
 }
 
@@ -54,6 +54,12 @@ void ModelGate::Update(std::uint64_t model_hash, const std::function<void()>& up
     lock.lock();
   }
   model_hash_ = model_hash;
+}
+
+void ModelGate::ShutDown() {
+  const std::lock_guard lock(mutex_);
+  is_shut_down_ = true;
+  has_changed_.notify_all();
 }
 
 void ModelGate::Open() {

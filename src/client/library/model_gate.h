@@ -51,6 +51,9 @@ class ModelGate {
   // False during an update, and after one that has thrown.
   [[nodiscard]] bool HasModel();
 
+  // Ends the waits of all LoadScopes, for a worker whose functions no longer run.
+  void ShutDown();
+
   // One thread at a time calls the next three. This one admits no further scope, and returns
   // whether the existing ones have ended by `deadline`. Experts are served until the loads have.
   bool Close(TimePoint deadline);
@@ -65,6 +68,7 @@ class ModelGate {
   std::condition_variable has_changed_;
   std::optional<std::uint64_t> model_hash_;
   bool is_closed_ = false;
+  bool is_shut_down_ = false;
   int expert_scope_count_ = 0;
   int load_scope_count_ = 0;
 };

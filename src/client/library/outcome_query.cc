@@ -27,16 +27,20 @@ CallId WaitForSubmission(ClientCore& core, const StepTicket& ticket, TimePoint d
 
 StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
                           std::optional<Timeout> timeout) {
-  Require(ticket.job != 0 || ticket.index != kNoStep,
-          "the step's client is not durable, so its outcome is not recorded; wait for the step "
-          "itself, or repeat it");
+  Require(ticket.job != kNoTicket.job || ticket.index != kNoTicket.index,
+          "the ticket names no recorded step: wait for a step that is not durable, or repeat it; "
+          "call get_placement after apply_placement; and repeat set_model_id");
+  Require(ticket.client != 0 && ticket.cluster != 0,
+          "the ticket has client={} and cluster={}, so it could name another process's call; keep "
+          "all of its fields",
+          ticket.client, ticket.cluster);
   const RequestLimits limits = core.MakeLimits(timeout);
   const bool has_ranks = !core.GetGroup().ranks.empty();
   CallId call{ticket.job, ticket.index};
   Require(call.job != 0 || call.index == 0 ||
               (has_ranks && ticket.client == core.GetGroup().session.client.id),
-          "the ticket with job=0 and index={} is that of a placement, which get_placement "
-          "resolves, or of a call without an index, which only its own client resolves",
+          "the ticket with job=0 and index={} is that of a call without an index, which only "
+          "its own client resolves",
           ticket.index);
   const auto record_unanswered_query = [&] {
     if (!has_ranks) return;
@@ -47,7 +51,7 @@ StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
   try {
     if (has_ranks && call != CallId{}) call = WaitForSubmission(core, ticket, limits.deadline);
     if (call.job == 0) return {kNoStep, false, "the call ended before the client could send it"};
-    outcome = core.GetRequests().QueryOutcome(call, ticket.client, limits);
+    outcome = core.GetRequests().QueryOutcome(call, ticket, limits);
     // An interrupt that is still pending would keep the outcome from the caller.
     limits.check_interrupt();
   } catch (const ClientRejected&) {

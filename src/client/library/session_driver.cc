@@ -152,6 +152,7 @@ void SessionDriver::SendSubmit(const CallPointer& call, std::size_t rank_index, 
 void SessionDriver::HandleCallChanged(const CallPointer& call) {
   auto& step = static_cast<ClientStep&>(*call);
   has_changed_call_ = true;
+  if (step.HasFailed()) failed_serial_ = std::max(failed_serial_, step.serial);
   if (step.is_complete) step.acknowledgement_time = Clock::now();
   const int event_count = step.is_complete ? 3 : step.has_outputs ? 2 : step.is_dispatched ? 1 : 0;
   if (step.error || (event_count >= 2 && step.reported_event_count < 2)) ReleaseMemory(step);
@@ -204,7 +205,10 @@ void SessionDriver::HandleCallRetired(const CallPointer& call) {
     if (step->ranks[index].state == CallRank::State::kUnsent) continue;
     std::ignore = connections_[index].CollectDispatch(step->id->index);
   }
+  if (step->outcome && step->outcome->failure)
+    failed_serial_ = std::max(failed_serial_, step->serial);
   if (step->outcome && step->outcome->IsCommitted()) {
+    committed_serial_ = std::max(committed_serial_, step->serial);
     if (step->description.role == CallRole::kIterationEntry) iteration_lost_ranks_ = {};
     iteration_lost_ranks_ =
         iteration_lost_ranks_ | (group_.session.world - step->outcome->ranks.ToSet());
@@ -224,9 +228,10 @@ void SessionDriver::HandleCallRetired(const CallPointer& call) {
   }
 }
 
-MachineSet SessionDriver::GetIterationLostRanks() {
+IterationProgress SessionDriver::GetIterationProgress() {
   const std::lock_guard lock(mutex_);
-  return iteration_lost_ranks_;
+  const std::vector<MachineId> ranks = iteration_lost_ranks_.ToVector();
+  return {{ranks.begin(), ranks.end()}, failed_serial_ > committed_serial_};
 }
 
 void SessionDriver::ForgetStep(const ClientStep& step) {

@@ -58,8 +58,7 @@ class SessionDriver final : private SessionHost {
   // its wake-up. Measurements: journal/time-decode.md.
   void PollUntil(TimePoint deadline, const ClientCall& call, bool ClientCall::*flag);
 
-  // As Client::GetIterationLostRanks.
-  [[nodiscard]] MachineSet GetIterationLostRanks();
+  [[nodiscard]] IterationProgress GetIterationProgress();
 
   // The next four must be called from the function of Update.
   void DiscardStep(ClientStep& step);
@@ -118,6 +117,8 @@ class SessionDriver final : private SessionHost {
   std::map<std::uint64_t, StepPointer> refused_steps_;
   MachineSet lost_ranks_;
   MachineSet iteration_lost_ranks_;
+  std::uint64_t failed_serial_ = 0;  // Of the latest such call, as is the next.
+  std::uint64_t committed_serial_ = 0;
 
   Time wakeup_time_ = kNever;
   std::condition_variable_any has_earlier_wakeup_;

@@ -60,6 +60,7 @@ std::string WorkerCalls::TakeFailure() {
 bool WorkerCalls::Close(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   is_closed_ = true;
+  model_gate_.ShutDown();  // The caller may be a signal handler within an update.
   return has_changed_.wait_until(lock, deadline, [&] { return running_count_ == 0; });
 }
 

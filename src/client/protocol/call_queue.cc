@@ -251,6 +251,10 @@ void CallQueue::SendReceipts() {
   }
 }
 
+StepTicket CallQueue::MakeTicket(const CallId& call) const {
+  return {call.job, call.index, options_.client.id, ranks_.GetClusterId()};
+}
+
 void CallQueue::CancelCall(const CallPointer& call, const std::string& cause, bool fails_step) {
   if (call->is_complete) return;
   const std::string message =
@@ -258,10 +262,9 @@ void CallQueue::CancelCall(const CallPointer& call, const std::string& cause, bo
   call->cancellation_ =
       fmt::format("the call of ranks {} {}", MachineSet(options_.ranks).ToString(), cause);
   if (options_.is_durable) {
-    const CallId id = call->id.value_or(CallId{});
     call->is_outcome_unknown_ = true;
     CompleteCall(call, std::make_exception_ptr(
-                           OutcomeUnknown(message, {id.job, id.index, options_.client.id})));
+                           OutcomeUnknown(message, MakeTicket(call->id.value_or(CallId{})))));
   } else {
     // Only this client could have completed the call, so its outcome is known.
     call->own_failure_ = {FailureCode::kTimeout, message};

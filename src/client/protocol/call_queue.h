@@ -39,6 +39,7 @@ class CallQueue {
   void WithholdReceipts();
   // Returns whether the next Poll has receipts to send for that.
   [[nodiscard]] bool RecordResultDelivery(ClientCall& call);
+  [[nodiscard]] StepTicket MakeTicket(const CallId& call) const;
 
   // Without `fails_step`, the nodes that have the call are not told.
   void CancelCall(const CallPointer& call, const std::string& cause, bool fails_step = true);

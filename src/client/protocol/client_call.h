@@ -79,6 +79,7 @@ class ClientCall {
   bool is_discarded = false;
 
   [[nodiscard]] bool IsWithdrawn() const { return is_withdrawn_; }
+  [[nodiscard]] bool HasFailed() const { return failed_step_.has_value(); }  // With StepFailed.
   [[nodiscard]] bool IsDecided() const { return is_decided_; }
   // Returns whether its outcome waits for the caller's Combine, or may wait for that of a peer
   // which has kept the handle that the caller has discarded.

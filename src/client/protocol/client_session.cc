@@ -26,6 +26,9 @@ ClientSession::ClientSession(SessionOptions options, SessionHost& host)
 Time ClientSession::Poll(Time now) {
   if (!std::exchange(has_input_, false) && now < next_poll_time_) return next_poll_time_;
   FollowRankStates();
+  // A join lasts until the peers' next call, and a worker must not wait for it to serve a rank.
+  if (numbering_.IsJoining() && options_.client.serves_experts && ranks_.HasUnattachedRank())
+    ranks_.DetachAll();
   ReleaseLostRanks();
   if (ranks_.NeedsAttach(numbering_.IsJoining(), now)) {
     const auto unsent = std::ranges::find_if(calls_.GetCalls(), [](const CallPointer& call) {
@@ -549,7 +552,7 @@ void ClientSession::CancelCall(const CallPointer& call, const std::string& cause
   if (call->is_complete) return;
   call->is_withdrawn_ = true;
   calls_.CancelCall(call, cause);
-  RecordErrorDelivery(call);
+  RecordErrorDelivery(call, /*is_thrown=*/false);
 }
 
 void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
@@ -584,10 +587,14 @@ void ClientSession::AwaitAcknowledgements() {
     host_.SendMessage(*rank_index, EncodeClientMessage(AwaitOutcomes{}));
 }
 
-void ClientSession::RecordErrorDelivery(const CallPointer& call) {
+void ClientSession::RecordErrorDelivery(const CallPointer& call, bool is_thrown) {
   if (call->serial == 0) return;
   has_input_ = true;
-  errors_.RecordDelivery(*call);
+  if (is_thrown || !call->failed_step_) {
+    errors_.RecordDelivery(*call);
+  } else {
+    errors_.RecordCancellation(*call);
+  }
   // The caller cannot know yet whether its peers restart, so its next calls fail with this one.
   if (has_peers_ && numbering_.IsUnresolved(*call)) return numbering_.RecordCancellation(call);
   call->is_error_delivered_ = true;
@@ -598,7 +605,8 @@ void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   if (outcome.call.job != numbering_.GetJob()) return;
   numbering_.RecordOutcomeDelivery(outcome.call);
   if (!outcome.failure) return;
-  errors_.RecordFailedOutcome();
+  // Peers restart together, so an earlier failure must not make this rank restart again alone.
+  errors_.RecordFailedOutcome(has_peers_ ? CallId{} : outcome.call);
   if (const CallPointer call = numbering_.TakeCancelledCall(outcome.call)) {
     numbering_.RecordOutcomeDelivery(call->id.value());
     RecordErrorDelivery(call);
@@ -612,16 +620,16 @@ void ClientSession::RecordInterrupt() {
 
 void ClientSession::RecordUnansweredQuery(const StepTicket& ticket) {
   if (const CallPointer call = FindCall(ticket)) return RecordWaitTimeout(call);
-  if (ticket.client != 0 && ticket.client != options_.client.id) return;
+  if (ticket.client != options_.client.id) return;
   if (ticket.job != 0 || ticket_ids_.contains(ticket.index))
     numbering_.RecordUnansweredQuery(GetCallId(ticket));
 }
 
 StepTicket ClientSession::MakeTicket(const ClientCall& call) {
-  if (call.id) return {call.id->job, call.id->index, options_.client.id};
-  if (call.is_complete) return {0, 0, options_.client.id};
+  if (!options_.is_durable) return kNoTicket;
+  if (call.id || call.is_complete) return calls_.MakeTicket(call.id.value_or(CallId{}));
   ticket_ids_.try_emplace(call.serial);
-  return {0, call.serial, options_.client.id};
+  return calls_.MakeTicket({0, call.serial});
 }
 
 CallId ClientSession::GetCallId(const StepTicket& ticket) const {
@@ -633,7 +641,7 @@ CallId ClientSession::GetCallId(const StepTicket& ticket) const {
 }
 
 CallPointer ClientSession::FindCall(const StepTicket& ticket) const {
-  if (ticket.client != 0 && ticket.client != options_.client.id) return nullptr;
+  if (ticket.client != options_.client.id) return nullptr;
   const auto found = std::ranges::find_if(calls_.GetCalls(), [&](const CallPointer& call) {
     return ticket.job == 0 ? call->serial == ticket.index
                            : call->id == CallId{ticket.job, ticket.index};

@@ -46,7 +46,8 @@ class ClientSession {
   // The caller is about to wait for acknowledgements, so none of the calls so far may be delayed.
   void AwaitAcknowledgements();
   // Must be called whenever `call->error` reaches the caller, and only then.
-  void RecordErrorDelivery(const CallPointer& call);
+  // Without `is_thrown`, the caller knows only that it has cancelled or interrupted the call.
+  void RecordErrorDelivery(const CallPointer& call, bool is_thrown = true);
   // Must be called whenever the caller gets an outcome by asking for it.
   void RecordOutcomeDelivery(const Outcome& outcome);
 

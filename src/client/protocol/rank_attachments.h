@@ -62,6 +62,8 @@ class RankAttachments {
   [[nodiscard]] std::uint64_t GetGeneration(std::size_t rank_index) const {
     return ranks_[rank_index].generation;
   }
+  // Returns whether a welcomed rank waits for an Attach, and none is outstanding.
+  [[nodiscard]] bool HasUnattachedRank() const { return !request_ && unattached_count_ > 0; }
   [[nodiscard]] bool IsAttaching() const { return request_.has_value(); }
   [[nodiscard]] std::uint32_t GetAnsweredNumber() const {
     return attach_number_ - (request_ ? 1 : 0);

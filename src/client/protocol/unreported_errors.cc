@@ -28,9 +28,20 @@ void UnreportedErrors::RecordCommit(const ClientCall& call) {
   if (call.serial > informed_serial_) resumed_serial_ = informed_serial_;
 }
 
-void UnreportedErrors::RecordDelivery(const ClientCall& call) {
+void UnreportedErrors::RecordCancellation(const ClientCall& call) {
   ++delivery_count_;
   calls_.erase(call.serial);
+}
+
+void UnreportedErrors::RecordFailedOutcome(const CallId& first_call) {
+  std::erase_if(calls_, [&](const auto& entry) { return IsReported(*entry.second); });
+  first_informed_call_ =
+      resumed_serial_ == informed_serial_ ? first_call : std::min(first_informed_call_, first_call);
+  informed_serial_ = last_serial_;
+}
+
+void UnreportedErrors::RecordDelivery(const ClientCall& call) {
+  RecordCancellation(call);
   if (!call.description.rejection.empty()) rejected_serial_ = call.serial;
   if (call.failed_step_) {
     RecordFailureDelivery(call.delivery_count_, call.failed_code_);
@@ -49,6 +60,7 @@ void UnreportedErrors::RecordAllDelivered(FailureCode code) {
 
 void UnreportedErrors::RecordFailureDelivery(std::uint64_t delivery_count, FailureCode code) {
   informed_serial_ = last_serial_;
+  first_informed_call_ = {};
   for (int severity = kOrdinary; severity <= GetSeverity(code); ++severity) {
     reported_end_counts_[severity] = std::max(reported_end_counts_[severity], delivery_count + 1);
   }
@@ -57,7 +69,7 @@ void UnreportedErrors::RecordFailureDelivery(std::uint64_t delivery_count, Failu
 
 bool UnreportedErrors::IsFailureReported(const ClientCall& call) const {
   return call.delivery_count_ < reported_end_counts_[GetSeverity(call.failure_.value().code)] ||
-         HasResumed(call, informed_serial_);
+         (HasResumed(call, informed_serial_) && call.id.value_or(CallId{}) >= first_informed_call_);
 }
 
 bool UnreportedErrors::IsReported(const ClientCall& call) const {

@@ -19,8 +19,11 @@ class UnreportedErrors {
 
   // The exception of `call` has reached the caller.
   void RecordDelivery(const ClientCall& call);
-  // The caller has learned from GetOutcome that one of its calls has failed.
-  void RecordFailedOutcome() { informed_serial_ = last_serial_; }
+  // The caller has cancelled or interrupted `call`, which tells it nothing about the other calls.
+  void RecordCancellation(const ClientCall& call);
+  // The caller has learned from GetOutcome that one of its calls has failed. That stands for the
+  // calls from `first_call` on, once the job has resumed.
+  void RecordFailedOutcome(const CallId& first_call);
   // A StepFailed of Synchronize stands for all errors so far.
   void RecordAllDelivered(FailureCode code);
 
@@ -53,6 +56,7 @@ class UnreportedErrors {
   std::uint64_t last_serial_ = 0;
   std::uint64_t committed_serial_ = 0;
   std::uint64_t informed_serial_ = 0;  // `last_serial_` when the caller last learned of a failure.
+  CallId first_informed_call_;         // It has learned nothing about earlier calls.
   std::uint64_t resumed_serial_ = 0;   // `informed_serial_` when a later call last committed.
   std::uint64_t rejected_serial_ = 0;  // Of the caller's latest invalid call or RejectStep.
 };

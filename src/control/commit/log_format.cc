@@ -22,7 +22,7 @@ auto TieTrailingFields(Snapshot& snapshot) {
                   registry.placements.last_computed_request,
                   registry.placements.has_only_drain_changes, registry.static_experts,
                   registry.repairs, registry.setting_overrides, registry.joined_machines,
-                  registry.jobs.first_starts, registry.jobs.iterations);
+                  registry.jobs.first_starts, registry.jobs.iterations, registry.recovery_position);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now, int memb
   registry.position = SkipNumbers(registry.position, kPositionGap, seconds * kPositionsPerSecond);
   registry.decided_step_count = SkipToUnusedNumber(known_step_count, seconds, member_index);
   registry.jobs.EndAllJobs(SkipToUnusedNumber(registry.jobs.GetNextJobId(), seconds, member_index));
+  registry.recovery_position = registry.position;
   registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
   const auto machine_count = static_cast<int>(record.machines.size());
   registry.results.SkipSteps({known_step_count, registry.decided_step_count}, machine_count);

@@ -42,6 +42,10 @@ CallIndex GetFirstUnusedIndex(const Job& job, const Attach& attach) {
 ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, ClientAttached entry) {
   bool has_other_active_rank = false;
   bool has_missed_nothing = false;
+  // Its peers have made more calls before they noticed a failure in which it has taken part.
+  const bool skips_failed_calls = !job.is_running && job.failure &&
+                                  attach.next_index > job.failure->index &&
+                                  attach.next_index <= job.next_index;
   for (const JobRank& rank : job.ranks) {
     if (!attach.owned_ranks.Contains(rank.rank)) continue;
     const JobClient* owner = job.FindClient(rank.client);
@@ -55,6 +59,7 @@ ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, Client
     has_missed_nothing |=
         attach.next_index == job.next_index &&
         (rank.status == RankStatus::kActive || rank.resume_index == job.next_index);
+    has_missed_nothing |= skips_failed_calls && rank.status == RankStatus::kActive;
   }
   const bool has_peers = attach.owned_ranks != attach.world;
   entry.job = job.id;
@@ -150,6 +155,11 @@ void AttachmentCoordinator::ValidateAttachment(const Attach& attach) const {
   Require(!client.has_fixed_placement || config_.rebalance_slot_count == 0,
           "this client needs a fixed placement, but the cluster has --rebalance-slots {}",
           config_.rebalance_slot_count);
+  const bool depends_on_placement =
+      client.has_fixed_placement || (client.serves_experts && !client.LoadsOnRequest());
+  Require(!depends_on_placement || attach.connect_position >= recorded_.recovery_position,
+          "the cluster was recovered after this client had connected, which may have reverted the "
+          "placement, and the client has no load_fn; start it again");
   if (!client.serves_experts || attach.attach_number == 1) return;
   // A node's Welcome can be older than the attachment of an owner that had already left.
   LogPosition first_position = UINT64_MAX;

@@ -56,7 +56,8 @@ struct Registry {
   StaticExpertTable static_experts;
   RepairHistory repairs;
   SettingOverrides setting_overrides;
-  MachineSet joined_machines;  // The members of all epochs.
+  LogPosition recovery_position = 0;  // At which the latest recovery has continued the log.
+  MachineSet joined_machines;         // The members of all epochs.
 
   void ApplyEntry(const LogEntry& entry);
 };
