@@ -10,8 +10,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxPaddedSlotCount = 1 << 24;  // Of all rows.
-
 void ValidateExpertCount(int expert_count) {
   Require(expert_count >= 1 && expert_count <= kMaxExpertCount, "experts={} is outside [1, {}]",
           expert_count, kMaxExpertCount);
@@ -57,6 +55,8 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
   Require(rows_.size() == 1 || std::ssize(rows_) == layer_count,
           "placement has {} rows; expected 1, or one for each of layers={}", rows_.size(),
           layer_count);
+  host_offsets_.reserve(rows_.size() * expert_count + 1);
+  HostLists hosts_by_expert(expert_count);  // Of one layer.
   for (std::size_t layer = 0; layer < rows_.size(); ++layer) {
     const std::vector<ExpertId>& row = rows_[layer];
     Require(machine_count >= 1 && !row.empty() && row.size() % machine_count == 0,
@@ -64,7 +64,6 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
             "map it to this topology with `hulmesh import placement`",
             layer, row.size(), machine_count);
     const std::size_t slots_per_machine = row.size() / machine_count;
-    HostLists hosts_by_expert(expert_count);
     for (std::size_t slot = 0; slot < row.size(); ++slot) {
       if (row[slot] == kNoExpert) continue;
       Require(row[slot] >= 0 && row[slot] < expert_count,
@@ -75,25 +74,27 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
       if (hosts.empty() || hosts.back() != machine) hosts.push_back(machine);
     }
     for (int expert = 0; expert < expert_count; ++expert) {
-      const std::vector<MachineId>& hosts = hosts_by_expert[expert];
+      std::vector<MachineId>& hosts = hosts_by_expert[expert];
       Require(!hosts.empty(), "placement row {} has no slot for expert {} of experts={}", layer,
               expert, expert_count);
       hosts_.insert(hosts_.end(), hosts.begin(), hosts.end());
       host_offsets_.push_back(static_cast<std::uint32_t>(hosts_.size()));
+      hosts.clear();
     }
   }
+  hosts_.shrink_to_fit();
   all_hosts_ = MachineSet(hosts_);
 }
 
-PlacementRows PadPlacementRows(PlacementRows rows, int machine_count) {
+PlacementRows PadPlacementRows(PlacementRows rows, int machine_count, std::size_t max_slot_count) {
   const std::size_t row_length =
       std::ranges::max_element(rows, {}, &std::vector<ExpertId>::size)->size();
   for (std::vector<ExpertId>& row : rows) {
     if (row.size() == row_length) continue;
-    Require(rows.size() * row_length <= kMaxPaddedSlotCount,
+    Require(rows.size() * row_length <= max_slot_count,
             "placement has {} rows of unequal length, and the longest has {} slots; the limit for "
             "their product is {}",
-            rows.size(), row_length, kMaxPaddedSlotCount);
+            rows.size(), row_length, max_slot_count);
     const std::ptrdiff_t slot_count = std::ssize(row) / machine_count;
     std::vector<ExpertId> padded_row(row_length, kNoExpert);
     for (int machine = 0; machine < machine_count; ++machine) {

@@ -14,7 +14,8 @@ namespace hulmesh {
 using PlacementRows = std::vector<std::vector<ExpertId>>;
 using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
 
-inline constexpr int kMaxSlotCount = 1 << 20;  // Of a row that is computed here.
+inline constexpr int kMaxSlotCount = 1 << 20;                // Of a row that is computed here.
+inline constexpr std::size_t kMaxPaddedSlotCount = 1 << 24;  // Of all rows of a request.
 
 // Says which machines host each expert in each layer. Immutable.
 class Placement {
@@ -45,7 +46,8 @@ class Placement {
 
 // Returns the rows of a valid placement with empty slots after each machine's, so that all rows
 // have the length of the longest. Throws InvalidArgument if that takes too many slots.
-[[nodiscard]] PlacementRows PadPlacementRows(PlacementRows rows, int machine_count);
+[[nodiscard]] PlacementRows PadPlacementRows(PlacementRows rows, int machine_count,
+                                             std::size_t max_slot_count = kMaxPaddedSlotCount);
 
 // Returns the number of replicas, in all layers, that `next` has and `previous` lacks.
 [[nodiscard]] std::size_t CountMovedSlots(const Placement& previous, const Placement& next,

@@ -95,22 +95,31 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
   return stop.stop_requested() ? std::nullopt : std::optional(std::move(best));
 }
 
-PlacementRows MakePlacementRows(int layer_count, const std::function<HostLists(int)>& get_hosts,
-                                int machine_count) {
+PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {
   int slots_per_machine = 1;
-  for (int layer = 0; layer < layer_count; ++layer) {
-    slots_per_machine = std::max(
-        slots_per_machine, std::ranges::max(CountHostedExperts(get_hosts(layer), machine_count)));
+  for (const HostLists& hosts : layers) {
+    slots_per_machine =
+        std::max(slots_per_machine, std::ranges::max(CountHostedExperts(hosts, machine_count)));
   }
-  PlacementRows rows(layer_count);
-  for (int layer = 0; layer < layer_count; ++layer)
-    rows[layer] = MakePlacementRow(get_hosts(layer), machine_count, slots_per_machine);
+  PlacementRows rows;
+  for (const HostLists& hosts : layers)
+    rows.push_back(MakePlacementRow(hosts, machine_count, slots_per_machine));
   return rows;
 }
 
-PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {
-  return MakePlacementRows(
-      static_cast<int>(layers.size()), [&](int layer) { return layers[layer]; }, machine_count);
+std::vector<ExpertId> RemoveEmptySlots(std::span<const ExpertId> row, int machine_count) {
+  PlacementRows machines(machine_count);
+  const std::size_t slot_count = row.size() / machine_count;
+  std::size_t max_count = 1;
+  for (int machine = 0; machine < machine_count; ++machine) {
+    std::ranges::remove_copy(row.subspan(machine * slot_count, slot_count),
+                             std::back_inserter(machines[machine]), kNoExpert);
+    max_count = std::max(max_count, machines[machine].size());
+  }
+  std::vector<ExpertId> short_row(machine_count * max_count, kNoExpert);
+  for (int machine = 0; machine < machine_count; ++machine)
+    std::ranges::copy(machines[machine], &short_row[machine * max_count]);
+  return short_row;
 }
 
 }  // namespace hulmesh

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <stop_token>
 
@@ -61,9 +60,8 @@ struct LayerProposal {
 
 // Returns one row per layer, as long as the longest needs.
 [[nodiscard]] PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count);
-// The same, with the hosts of one layer in memory at a time.
-[[nodiscard]] PlacementRows MakePlacementRows(int layer_count,
-                                              const std::function<HostLists(int)>& get_hosts,
-                                              int machine_count);
+// Returns the shortest row with the same experts on each machine.
+[[nodiscard]] std::vector<ExpertId> RemoveEmptySlots(std::span<const ExpertId> row,
+                                                     int machine_count);
 
 }  // namespace hulmesh

@@ -474,7 +474,11 @@ void Rebalancer::RequestNextChange(Time now) {
     return constraints.available_hosts.Contains(host);
   };
   const std::vector<HostGroup> groups = ListHostGroups();
-  std::map<int, HostLists> next_hosts;
+  const int machine_count = state_.config.GetMachineCount();
+  PlacementRows rows;
+  for (const auto& row : state_.registry.placements.GetCurrent().placement->GetRows())
+    rows.push_back(RemoveEmptySlots(row, machine_count));
+  rows.resize(layers_.size(), std::vector(rows.front()));
   for (auto entry = targets_.begin(); entry != targets_.end();) {
     const int layer = entry->first;
     const HostLists hosts = GetHosts(layer);
@@ -487,19 +491,15 @@ void Rebalancer::RequestNextChange(Time now) {
     KeepLastHosts(hosts, groups, next);
     if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
-    next_hosts[layer] = std::move(next);
+    rows[layer] = MakePlacementRow(next, machine_count);
   }
   may_have_work_ = true;
   if (targets_.empty()) return;
-  const auto get_hosts = [&](int layer) {
-    return next_hosts.contains(layer) ? next_hosts.at(layer) : GetHosts(layer);
-  };
   const std::uint64_t request_id = random_.DrawBits();
   request_hosts_ = GetServingHosts();
   retry_time_ = {};
   environment_.RequestPlacement(
-      {request_id, kLoadTimeout.count(),
-       MakePlacementRows(state_.config.layer_count, get_hosts, state_.config.GetMachineCount()),
+      {request_id, kLoadTimeout.count(), PadPlacementRows(std::move(rows), machine_count, SIZE_MAX),
        PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
   request_id_ = request_id;
 }

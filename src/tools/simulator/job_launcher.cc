@@ -69,7 +69,11 @@ JobLauncher::Process& JobLauncher::AddProcess(std::size_t slot, SessionOptions o
   ClientDescription& description = options.client;
   description.id = scheduler_.GetRandom()() | 1U;
   description.process = fmt::format("process {}", processes_.size());
-  if (description.serves_experts) description.expert_slot_count = setup_.expert_slot_count;
+  if (description.serves_experts) {
+    // A simulated worker has all weights, which it must say before a placement gives it others.
+    const bool needs_callback = setup_.expert_slot_count == 0 && setup_.placement_count > 0;
+    description.expert_slot_count = needs_callback ? kCallbackSlotCount : setup_.expert_slot_count;
+  }
   ExpertOptions experts{
       .is_deterministic = setup_.are_experts_deterministic,
       .max_run_time = setup_.max_expert_time,
