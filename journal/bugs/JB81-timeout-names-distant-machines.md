@@ -31,3 +31,7 @@ One more inquiry for a call that takes over 1 s and half of a timeout below 6 s.
 ## Test
 
 `test_timeout_names_a_distant_late_rank` in `tests/client/test_timeout_diagnosis.py`, `BlamesNoMachineWhoseAnswerMayStillBeOnItsWay`, and `test_non_durable_timeout_names_the_worker_and_the_next_step_avoids_it` in `tests/client/test_worker_state.py`.
+
+## Not reproduced
+
+That `steps` names a half-idle link while hosts stall. Two nodes on links of 1 Mbit/s were paused for 0.3 s of each 0.5 s, together and one at a time. All three steps had the limit `latency`, with the link busy for 38-48%.

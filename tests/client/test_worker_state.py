@@ -221,3 +221,19 @@ def test_dead_replica_gives_refusals_beside_another_model():
         result = client.exchange(batches, allow_refused=True)
         assert_refuses_only(result[0], batches[0], [1], run_scaling_expert)
         wait_until(lambda: cluster.get_status()["unhosted_experts"] == [1])
+
+
+@pytest.mark.xfail(strict=True, reason="PL660: a worker's state is not kept for each expert")
+def test_expert_that_always_raises_beside_working_ones_is_unhosted():
+    def run_expert(layer, expert, rows):
+        if expert == 0:
+            raise RuntimeError("the weights of expert=0 are on a failed device")
+        return run_scaling_expert(layer, expert, rows)
+
+    with (
+        start_small_cluster("1x1x1", expert_mode="client", copies=1) as cluster,
+        cluster.connect(expert_fn=run_expert) as client,
+    ):
+        for _ in range(10):
+            client.exchange(make_batches(client, 32), allow_refused=True)
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [0], timeout=3)

@@ -130,3 +130,14 @@ def test_each_shipped_alert_fires_on_its_cause(cluster, prometheus, run_hulmesh,
     wait_for_alerts("HulmeshExporterDown")
     shipped_alerts = set(re.findall(r"alert: (\w+)", RULES_PATH.read_text()))
     assert shipped_alerts - fired_alerts == {"HulmeshProblem"}  # Its alerts are listed by kind.
+
+
+def test_alerts_fire_for_a_non_durable_job(cluster, prometheus):
+    wait_until(lambda: prometheus.query('hulmesh_up{job="hulmesh"} == 1'))
+    with cluster.connect([0], durable=False) as client:
+        cluster.inject_fault("kill", machine=7)
+        assert client.exchange(make_batches(client, 100), allow_refused=True)[0].refused.any()
+        with pytest.raises(hulmesh.StepFailed):
+            client.exchange(make_batches(client, 100_000), timeout=0.001)
+        wait_until(lambda: {"HulmeshStepsFail", "HulmeshTokensRefused"} <= prometheus.list_alerts())
+    assert prometheus.query("hulmesh_failed_steps_total + hulmesh_refused_tokens_total == 0")

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 
 import pytest
 from test_stop_checks import delay_syncs
@@ -88,3 +89,15 @@ def test_full_disks_are_critical_until_they_have_space(hulmesh_path):
             timeout=300,
             check=True,
         )
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_host_is_not_safe_to_stop_beside_a_hung_result_disk(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=3")
+    hosts.start_all()
+    pid = int((tmp_path / "a/machines/0/pid").read_text().split()[0])
+    with delay_syncs(pid):
+        hosts.run_step("a")
+        wait_until(lambda: 0 in hosts.get_status("b")["slow_disks"])
+        time.sleep(5)  # After which the disk counts as hung.
+        hosts.assert_refused("b", "disks of machines [0]", "down", "--if-safe")
