@@ -18,6 +18,9 @@ Neither `std::system_error` nor `std::bad_alloc` was converted, and two threads 
 Both raise `Error`, with the purpose of the thread or with the needed and the available bytes. The threads that a client cannot do without start in `connect`.
 A two-call client refuses the tokens that it cannot hold, and its `dispatch` raises; the rank stays.
 
+The first version raised a plain `Error`, which tells a Python caller that its peers have seen the same. They had not, so a restarted pass could have paired with their next step.
+The exception is now also a `MemoryError`, and still fails the next step until its outcome is resolved.
+
 ## Cost
 
 One more idle thread for each client.

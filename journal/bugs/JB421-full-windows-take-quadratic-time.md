@@ -17,7 +17,10 @@ The end of a call scanned all buckets of each link, and each round of the event 
 A stream finds its buckets by binary search. All three visit only the calls that have had input, and each job's oldest. The shard also stops at the first source that waits for its job's window.
 
 The ratio was then 1.4, and 2.1 on a host with a load average of 200. The profile is flat, and its largest entries are cache misses in `malloc`, copies and that search.
-A round still visits each job with open calls, and the router each open step that it prices.
+256 non-durable jobs with full default windows complete. A round still visits each job with open calls, and the router each open step that it prices.
+
+**Durable jobs are only partly fixed.** 256 of them with full windows still timed out at 30 s in both runs, on a host with a load average of 110. Each commit visits all open calls in
+`CallTracker`, `OutcomeNotifier`, `BackupSource` and `DemandRecorder`, which had about 40% of a node's samples.
 
 ## Cost
 

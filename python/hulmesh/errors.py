@@ -119,5 +119,9 @@ class ClientRejected(Unavailable):
     or the state directory now holds another cluster."""
 
 
+class _OutOfMemory(Error, MemoryError):
+    """This process lacks the memory for a call. The peers do not know that."""
+
+
 class ExpertFailed(Error):
     """One of this worker's functions raised an exception."""

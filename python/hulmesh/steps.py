@@ -29,7 +29,7 @@ def is_interrupt(error: BaseException) -> bool:
     # Activation checkpointing ends its recomputation with this exception, and the pass continues.
     checkpoint_module = sys.modules.get("torch.utils.checkpoint")
     stop_type = getattr(checkpoint_module, "_StopRecomputationError", Error)
-    return not isinstance(error, (Error, stop_type))
+    return isinstance(error, MemoryError) or not isinstance(error, (Error, stop_type))
 
 
 def _return_or_raise(outcome: Any) -> StepResult:

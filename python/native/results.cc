@@ -46,11 +46,13 @@ void TranslateException(std::exception_ptr exception) {
     SetPythonError("Unavailable", error);
   } catch (const ExpertFailed& error) {
     SetPythonError("ExpertFailed", error);
+  } catch (const internal::OutOfMemory& error) {
+    SetPythonError("_OutOfMemory", error);
   } catch (const Error& error) {
     SetPythonError("Error", error);
   } catch (const std::bad_alloc&) {
     SetPythonError(
-        "Error",
+        "_OutOfMemory",
         Error(fmt::format("an allocation has failed; this process has {} bytes of memory available",
                           MeasureMappableMemory())));
   }

@@ -89,6 +89,11 @@ def test_received_tokens_that_fit_no_memory_cost_one_step(token_count):
         assert result.lost_ranks == []
         with pytest.raises(hulmesh.Error, match=r"needs \d+ bytes of memory .* has \d+ bytes"):
             receiver.wait_for_call()
+        # The sender might have had no token for the receiver, so the next step tells it.
+        with pytest.raises(hulmesh.StepFailed):
+            send_tokens(10)
+        with pytest.raises(hulmesh.StepFailed):
+            receiver.wait_for_call()
         assert not send_tokens(10)[1].refused.any()
         receiver.wait_for_call()
 

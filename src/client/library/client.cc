@@ -169,7 +169,14 @@ std::shared_ptr<const std::vector<ReceivedTokens>> DispatchHandle::ShareReceived
     for (const CallRank& rank : step_->ranks) flags.push_back(has_model && rank.is_dispatched);
     return flags;
   });
-  internal::CollectRequests(core_->GetGroup(), core_->GetConnections(), *step_, is_dispatched);
+  try {
+    internal::CollectRequests(core_->GetGroup(), core_->GetConnections(), *step_, is_dispatched);
+  } catch (const std::exception&) {
+    // A peer that has sent no token here would not notice that the caller leaves its sequence.
+    core_->GetDriver().Update(
+        [&](ClientSession& session, Time) { session.RecordWaitTimeout(step_); });
+    throw;
+  }
   return step_->received;
 }
 

@@ -79,7 +79,7 @@ MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_
     }
     UnmapFreeMappings();
   }
-  throw Error(fmt::format(
+  throw OutOfMemory(fmt::format(
       "the client needs {} bytes of memory for rows, but its process has {} bytes available",
       byte_count + kMarginBytes, MeasureMappableMemory()));
 }

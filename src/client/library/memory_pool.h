@@ -9,13 +9,19 @@
 
 namespace hulmesh::internal {
 
+// Only this client knows of it, unlike the exceptions that report a step's outcome.
+class OutOfMemory : public Error {
+ public:
+  using Error::Error;
+};
+
 // Provides memory for rows and reuses it, since a page fault costs more than copying the page. It
 // keeps at most twice as many free bytes as were once in use together.
 // Create it with std::make_shared. Thread-safe, and usable in a forked child.
 class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
  public:
-  // Returns uninitialized memory, which may outlive the pool. Throws Error, with both sizes, if the
-  // process could not fill it.
+  // Returns uninitialized memory, which may outlive the pool. Throws OutOfMemory, with both sizes,
+  // if the process could not fill it.
   [[nodiscard]] std::shared_ptr<void> Allocate(std::size_t byte_count) {
     return AllocateBytes(byte_count, byte_count);
   }
