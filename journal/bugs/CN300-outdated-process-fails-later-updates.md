@@ -2,7 +2,7 @@
 
 ## Found by
 
-Independent testing of `update_experts`. No release has this bug.
+Independent testing of `update_experts`. Release 0.5.0 had only the case under "Failed attempts".
 
 ## Symptom
 
@@ -14,9 +14,12 @@ An update begins with a comparison of the versions, which fails on all ranks ali
 
 ## Fix
 
-A version counts its updates. After a failed comparison, one more step finds the highest count. A process below it disconnects and raises, and the others enter the same update again, as they do after a process's exit.
+A version counts its updates, and an update begins with a comparison of the name and the count. After a mismatch, one step finds the highest count, and another a hash of the name that has it.
+A process below that count adopts it, with the latest manifest, if it has that name. Otherwise it disconnects and raises. The others enter the same update again, as they do after a process's exit. Equal counts with different names raise in all processes.
 
 ## Failed attempts
+
+Release 0.5.0 compared only the names. If updates restored an earlier version while a process was absent, its count stayed too low, and it was disconnected when another process missed an update.
 
 The first version ordered by the update's step number. A version that is loaded on a new cluster has a higher number than its successors, so the current processes would have left.
 
@@ -26,8 +29,8 @@ Catching up from the `version_directory` was rejected unbuilt. The missed block 
 
 ## Cost
 
-The process still needs a restart. If updates restore an earlier version while a process is absent, or the initial one before its restart, its count is too low. It then also leaves, with the same error, when another process misses an update.
+A process with a replaced version still needs a restart. A mismatch takes one more step than in 0.5.0.
 
 ## Test
 
-`test_process_that_missed_an_update_serves_no_term_and_fails_no_later_one` in `tests/pytorch/test_python_torch_weight_versions.py`.
+`test_process_that_missed_an_update_serves_no_term_and_fails_no_later_one` and `test_process_whose_version_was_restored_in_its_absence_stays_current` in `tests/pytorch/test_python_torch_weight_versions.py`.

@@ -10,11 +10,11 @@ If a later launch reached a stored version and was killed while it deleted its f
 
 ## Cause
 
-`parallelize` read the latest manifest of a version, whether or not its files existed.
+`parallelize` read the latest manifest of a version, and only the files of that update, although others had the same values.
 
 ## Fix
 
-It prefers the latest one whose files all exist.
+If an expert's file is absent, any file with its digest is read. That also covers a move to a process whose version was replaced and restored in its absence.
 
 ## Cost
 

@@ -29,6 +29,10 @@ Testing only that the program had not returned took a caught error code, followe
 Commit 8264335 replaced the attribute `code` of the built-in `SystemExit` with a property that recorded the interpreter's own read. That saw `raise SystemExit(1)`, `exit` and exits through `finally`, but in Python 3.11 still
 not an earlier lookup of `sys.exit`. It was undone in review: CPython forbids changes of built-in types, so the import had to write the type's dictionary through `gc` and `ctypes`, in every user's process, for a hang that a `with` block avoids.
 
+Closing the process group before serving would fail the peers' collectives, whatever the exit code. With PyTorch 2.13 and a `DistributedDataParallel` that holds the group, neither `abort()` nor `shutdown()` closed gloo's sockets: a peer's barrier failed only when the process ended, 5 s later.
+
+Serving only after a known success would end the hang, and was not adopted. `raise SystemExit(main())` looks the same for each code, so every successful run with that line would stop serving and fail its slower peers, without any fault.
+
 ## Cost
 
 On Python 3.11, `sys.exit` is a Python function.

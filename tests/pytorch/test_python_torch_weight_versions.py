@@ -449,6 +449,52 @@ def test_process_that_missed_an_update_serves_no_term_and_fails_no_later_one(sca
         run_model_ranks(cluster, check_rank, create_models(3))
 
 
+def test_process_whose_version_was_restored_in_its_absence_stays_current(tmp_path):  # CN300
+    def update_without_machine(rank, barrier, machine, update_model):
+        barrier()
+        if rank == 0:
+            cluster.inject_fault("kill", machine=machine)
+            wait_for_member_count(cluster, 2)
+        barrier()
+        if rank != machine:
+            update_model()
+        barrier()
+        if rank == 0:
+            cluster.inject_fault("restart", machine=machine)
+            wait_for_member_count(cluster, 3)
+            wait_until(lambda: cluster.get_status()["absent_workers"] == [])
+            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
+        barrier()
+
+    def check_rank(rank, model, barrier):
+        def scale_layer(index, layer, factor):
+            with parallelism.update_experts(index):
+                for key, weights in parallelism.get_expert_parameters().items():
+                    weights["down_proj"].data[1:-1] *= factor if key[0] == layer else 1
+
+        parallelism = model.expert_parallelism
+        scale_experts(model, -2)
+        update_without_machine(
+            rank, barrier, 2, lambda: (scale_layer(1, 0, 2), scale_layer(2, 0, 0.5))
+        )
+        scale_layer(3, 1, 2)
+        update_without_machine(rank, barrier, 1, lambda: scale_layer(4, 1, 0.5))
+        if rank == 1:
+            with pytest.raises(hulmesh.Error, match="replaced without it"):
+                scale_layer(5, 2, 1)
+        else:
+            scale_layer(5, 2, 1)
+            assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_scaled_model(-2))
+    with start_model_cluster(3, REPLICATED_ROW) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(3), version_directory=tmp_path)
+    (manifest,) = tmp_path.glob("*.json")
+    entries = json.loads(manifest.read_bytes())[2]
+    names = {f"{digest}-{step}.safetensors" for _, _, digest, step in entries}
+    assert names == {each.name for each in tmp_path.glob("*.safetensors")}
+
+
 def test_machine_that_dies_before_the_commit_fails_the_update_in_all_processes(scaled_logits):
     """CN144."""
 

@@ -119,11 +119,11 @@ class ServingState:
             raise InvalidArgument(f"index={index} is not above {published}, the latest update's")
         weights = self._experts.weights
         with self._experts.hold_experts():
-            old_version, self._candidate = weights.version, weights.version
-            is_prepared = False
+            self._candidate, is_prepared = weights.version, False
             try:
                 with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
                     barrier_index, step = self._begin_update(scope)
+                    old_version = self._candidate = weights.version
                     with self._stage_writes():
                         yield
                     changed = self._experts.take_staged_experts()
@@ -148,15 +148,16 @@ class ServingState:
     def _begin_update(self, scope: contextlib.ExitStack) -> tuple[int, int]:
         """Returns the index of the update's final barrier, and the step in which the processes have
         compared their versions. Those with an older version than another process leave first."""
-        version = self._experts.weights.version
         while True:
-            has_entered = False
+            version, has_entered = self._experts.weights.version, False
             try:
                 with contextlib.ExitStack() as attempt:
                     index = self._enter_update(attempt)
                     has_entered = True
                     with append_hint(VERSION_HINT):
-                        step = compare_values(self.group, "update", version.name)
+                        step = compare_values(
+                            self.group, "update", version.name, version.update_count
+                        )
                     scope.push(attempt.pop_all())
                     return index + 1, step
             except IterationFailed as error:
@@ -165,12 +166,23 @@ class ServingState:
                 maximum_count = find_maximum_if_unequal(self.group, version.update_count)
                 if maximum_count is None:
                     raise
-                if maximum_count > version.update_count:
-                    self._disconnect()
-                    raise Error(
-                        f"this process has version={version.name!r}, which the others have "
-                        "replaced without it, and has disconnected; restart it with their version="
-                    ) from error
+                self._follow_latest_version(maximum_count)
+
+    def _follow_latest_version(self, maximum_count: int) -> None:
+        """Collective. A process that has missed updates stays if they have restored its version."""
+        weights = self._experts.weights
+        name, is_latest = weights.version.name, weights.version.update_count == maximum_count
+        name_hash = make_label(name) + 1
+        latest_hash = find_maximum_if_unequal(self.group, name_hash if is_latest else 0)
+        if is_latest or latest_hash is None:  # None: the processes with that count have been lost.
+            return
+        if latest_hash != name_hash:
+            self._disconnect()
+            raise Error(
+                f"this process has version={name!r}, which the others have replaced without it, "
+                "and has disconnected; restart it with their version="
+            )
+        weights.refresh_version(maximum_count)
 
     def _enter_update(self, scope: contextlib.ExitStack) -> int:
         """Pairs this update only with the others' of the same index, so a late process fails those

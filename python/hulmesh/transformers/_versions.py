@@ -56,7 +56,7 @@ def _compute_source_digests(source: WeightSource, keys: list[ExpertKey], store: 
     return dict(zip(keys, digests, strict=True))
 
 
-def _format_file_name(digest: str, step: int) -> str:
+def _format_file_name(digest: str, step: int | str) -> str:
     return f"{digest}-{step}.safetensors"
 
 
@@ -137,25 +137,17 @@ class VersionDirectory:
         return cls(Path(path).absolute())
 
     def read_version(self, initial: Version, name: str) -> Version:
-        """Several updates may have reached this version. Prefers the latest whose files exist."""
+        """Reads the latest manifest, since several updates may have reached this version."""
         if name == initial.name:
             return initial
-        file_names = self.list_file_names()
-        manifests = {each: each.partition("-")[0] for each in file_names if each.endswith(".json")}
-        paths = [self._path / each for each in manifests if manifests[each] == name]
+        manifests = {each: each.stem.partition("-")[0] for each in self._path.glob("*.json")}
+        paths = [each for each in manifests if manifests[each] == name]
         if not paths:
             names = sorted(set(manifests.values()))
             raise InvalidArgument(
                 f"version={name!r} is absent; {self._path} has the versions {names}"
             )
-        paths.sort(key=lambda each: each.stat().st_mtime_ns, reverse=True)
-        for path in paths:
-            version = self._read_manifest(initial, name, path)
-            if file_names.issuperset(map(version.get_file_name, version.digests)):
-                return version
-        return self._read_manifest(initial, name, paths[0])  # The process may need no absent file.
-
-    def _read_manifest(self, initial: Version, name: str, path: Path) -> Version:
+        path = max(paths, key=lambda each: each.stat().st_mtime_ns)
         try:
             step, update_count, entries = json.loads(path.read_bytes())
             digests = {(layer, expert): digest for layer, expert, digest, _ in entries}
@@ -170,7 +162,10 @@ class VersionDirectory:
         return version
 
     def read_expert(self, version: Version, key: ExpertKey) -> ExpertWeights:
+        """Each update that has reached an expert's values has a file, and any of them will do."""
         path = self._path / version.get_file_name(key)
+        if not path.exists():
+            path = next(self._path.glob(_format_file_name(version.digests[key], "*")), path)
         try:
             weights = safetensors.torch.load(path.read_bytes())
         except (OSError, safetensors.SafetensorError) as error:
@@ -245,6 +240,14 @@ class VersionedWeights:
         if key in self._source_digests:
             verify_digest(key, weights, self._source_digests[key])
         return weights
+
+    def refresh_version(self, update_count: int) -> None:
+        """Follows updates that have restored this process's version without it, in other files."""
+        version = self.version
+        if self._directory is not None:
+            initial = Version(version.weights_id, version.base_id, {})
+            version = self._directory.read_version(initial, version.name)
+        self.version = dataclasses.replace(version, update_count=update_count)
 
     def save_expert(self, key: ExpertKey, weights: ExpertWeights, step: int) -> str | None:
         """Returns the manifest's entry for `weights`, or None if they are the initial ones."""
