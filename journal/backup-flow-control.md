@@ -38,6 +38,14 @@ Real processes, on a machine with a load average of about 190 on 32 cores; one r
 | A source with 660 MiB to spare, and its holder is killed | It exits | It keeps running |
 | One stalled disk and one late sync: longest time without a commit | 30.7 s | 1.2 s |
 
+A step of 10,000 tokens (137 MiB a copy) on two machines that share a disk, with unlimited links, took the times below. They are the medians of three alternating runs, at a load average of about 130. The later
+build also has the other fixes of this release, and the difference is close to the noise.
+
+| Data threads | 0.5.0 | With flow control |
+|---|---|---|
+| 1 | 372, 342 and 318 ms | 403, 345 and 372 ms |
+| 2 | 203, 161 and 177 ms | 211, 162 and 207 ms |
+
 ## Limits
 
 - The windows start anew in each epoch, so a disk that stays stalled, and that sources must still use, can receive one more from each.
