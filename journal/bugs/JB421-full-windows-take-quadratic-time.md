@@ -19,7 +19,7 @@ A stream finds its buckets by binary search. All three visit only the calls that
 The ratio was then 1.4, and 2.1 on a host with a load average of 200. The profile is flat, and its largest entries are cache misses in `malloc`, copies and that search.
 256 non-durable jobs with full default windows complete. A round still visits each job with open calls, and the router each open step that it prices.
 
-**Durable jobs are only partly fixed.** 256 of them with full windows still timed out at 30 s in both runs, on a host with a load average of 110. Each commit visits all open calls in
+**Durable jobs are only partly fixed.** 256 of them with full windows still timed out at 30 s in all four runs, on a host with a load average of about 100. Each commit visits all open calls in
 `CallTracker`, `OutcomeNotifier`, `BackupSource` and `DemandRecorder`, which had about 40% of a node's samples.
 
 ## Cost
@@ -28,4 +28,5 @@ None.
 
 ## Test
 
-None asserts the time, since tests must pass on a loaded host. `FlowControlTest.CallsOfOneRankShareOneWindowOldestFirst` and the simulator's campaigns check that no call is left unvisited.
+`tests/client/test_full_windows.py` has the durable case, as an expected failure. No other test asserts the time, since tests must pass on a loaded host.
+`FlowControlTest.CallsOfOneRankShareOneWindowOldestFirst` and the simulator's campaigns check that no call is left unvisited.
