@@ -48,3 +48,6 @@ A pass learns from its first step whether any process trains an expert, so all r
 - One id for two launches or two sets of weights, and one label for two batches.
 - DeepEP's interface has no index. Its labels count the calls, so a rank that skips a whole batch shifts, as with DeepEP itself.
 - Evaluation passes of a model in training need no iteration. A program that changes the experts between such passes, and skips a change and its pass in one process, shifts.
+  Refusing such passes would break all generation after training, and a write through `.data` leaves no trace by which to refuse only these.
+
+The last two are the expected failures in `tests/pytorch/test_python_torch_unnamed_batches.py`.
