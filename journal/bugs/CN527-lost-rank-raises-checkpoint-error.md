@@ -14,7 +14,7 @@ The recomputed dispatch lacks the lost rank's tokens. PyTorch compares the shape
 
 ## Fix
 
-After a `CheckpointError`, an iteration waits for its steps, and raises `IterationFailed` if one has lost a rank.
+After a `CheckpointError`, any iteration waits for its steps, and raises `IterationFailed` if one has lost a rank.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import time
 import weakref
 
 from hulmesh._job import Job
+from hulmesh._torch_support import is_checkpoint_error
 from hulmesh.errors import (
     Error,
     FailureReason,
@@ -64,7 +65,7 @@ class Iteration:
     def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         self._job._iteration_state.open_scope = None
         if error is not None:
-            return self._abort(error)
+            return self._abort(self._find_cause(error) if is_checkpoint_error(error) else error)
         try:
             self._job.synchronize(timeout=self._timeout)
             lost_ranks, _ = self._job._native.get_iteration_progress()
@@ -136,6 +137,17 @@ class Iteration:
             raise RankLost(f"ranks {lost_ranks} were lost, and allow_lost_ranks=False")
         if new_losses := self._required_ranks.intersection(lost_ranks):
             raise RankLost(f"ranks {sorted(new_losses)} were lost after it had begun")
+
+    def _find_cause(self, error: BaseException) -> BaseException:
+        """Returns the error of a step that explains the CheckpointError `error`, or else `error`.
+        A layer that is recomputed without a lost rank's tokens has tensors of other shapes."""
+        try:
+            self._job._backward_state.discard_open_step()
+            self._job.synchronize(timeout=self._timeout)
+        except _STEP_ERRORS as step_error:
+            return step_error
+        lost_ranks, _ = self._job._native.get_iteration_progress()
+        return RankLost(f"ranks {lost_ranks} were lost in a recomputation") if lost_ranks else error
 
     def _abort(self, error: BaseException) -> None:
         """Fails the other ranks' next step, so that they do not wait for their timeout."""

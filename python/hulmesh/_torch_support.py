@@ -48,6 +48,12 @@ def is_recording_gradients() -> bool:
     return torch is not None and torch.is_grad_enabled()
 
 
+def is_checkpoint_error(error: BaseException) -> bool:
+    return isinstance(
+        error, getattr(sys.modules.get("torch.utils.checkpoint"), "CheckpointError", ())
+    )
+
+
 def is_tracing() -> bool:
     """Returns whether `torch.jit.trace` or `make_fx` is recording this thread's operations."""
     if (torch := get_imported_torch()) is None:

@@ -121,6 +121,9 @@ def test_backward_pass_takes_zero_and_sparse_gradients(cluster):  # JB413
         output = client.exchange({torch.tensor(0): (x, ids, weights)})[0].output
         torch.nn.functional.embedding(torch.tensor([1]), output, sparse=True).sum().backward()
         assert x.grad[:, 0].tolist() == [0, 1, 0]
+        output = client.exchange({0: (x, ids, weights)})[0].output
+        with pytest.raises(hulmesh.InvalidArgument, match="is_grads_batched"):
+            torch.autograd.grad(output, x, output.detach()[None], is_grads_batched=True)
 
 
 def test_rank_without_tokens_takes_a_bf16_backward_pass_on_an_fp8_cluster(cluster):  # JB530
@@ -133,6 +136,11 @@ def test_rank_without_tokens_takes_a_bf16_backward_pass_on_an_fp8_cluster(cluste
     x.requires_grad_()
     run_thread_ranks(2, run_rank)
     assert (x.grad == 1).all()
+
+
+def test_omitted_rank_receives_rows_of_the_dtype_of_its_call(cluster):  # JB530
+    with connect_trainable(cluster) as client, torch.no_grad():
+        assert client.dispatch({1: make_batch()})[0].x.shape == (0, 128)
 
 
 def test_terms_do_not_depend_on_the_flush_to_zero_mode(cluster):  # JB406

@@ -11,6 +11,7 @@ from python_support import wait_for_member_count
 from torch_support import torch
 from transformers_support import (
     EXPERT_COUNT,
+    compute_logits,
     create_model,
     make_prompt,
     make_row,
@@ -106,6 +107,21 @@ def test_rank_that_is_lost_before_a_recomputation_fails_the_iteration():  # CN52
             model.expert_parallelism.run_iteration(0),
         ):
             run_training_pass(model, rank)
+
+    with start_model_cluster(3, ROW) as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_failure_of_another_job_in_a_pass_reaches_the_peers():  # JB528
+    def raise_failure(*arguments):
+        raise hulmesh.StepFailed("a step of another job has failed", None)
+
+    def check_rank(rank, model, barrier):
+        model.expert_parallelism.begin_training()
+        if rank == 1:
+            model.model.layers[1].register_forward_pre_hook(raise_failure)
+        with pytest.raises(hulmesh.StepFailed, match="a step of another job"):
+            compute_logits(model)
 
     with start_model_cluster(3, ROW) as cluster:
         run_model_ranks(cluster, check_rank)

@@ -10,10 +10,9 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import torch
-from torch.utils.checkpoint import CheckpointError
 
 from hulmesh._client_gradients import make_empty_batch
-from hulmesh._iterations import Iteration
+from hulmesh._iterations import Iteration, is_known_to_peers
 from hulmesh._retries import RETRY_DELAY_SECONDS
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
@@ -23,8 +22,6 @@ from hulmesh.errors import (
     InvalidArgument,
     IterationFailed,
     OutcomeUnknown,
-    RankLost,
-    StepFailed,
     Unavailable,
 )
 from hulmesh.steps import PendingStep
@@ -131,10 +128,11 @@ class TrainingState:
     def abort_pass(self, error: BaseException | None) -> None:
         """Fails the others' next step, and every later pass until the next iteration."""
         self._has_failed, self._pending_activity = True, None
-        if self._has_peers and not self._is_in_iteration and not isinstance(error, StepFailed):
+        if self._has_peers and not self._is_in_iteration:
             reason = f"a pass of rank {self.client.ranks[0]} has raised {error!r}"
             with contextlib.suppress(Error):  # The client may be closed.
-                self.client.reject_step(reason)
+                if not is_known_to_peers(self.client, error):
+                    self.client.reject_step(reason)
 
     @contextlib.contextmanager
     def run_iteration(self, index: int) -> Iterator[None]:
@@ -148,9 +146,6 @@ class TrainingState:
             try:
                 yield
                 self._check_pairing()
-            except CheckpointError as error:
-                self._check_recomputation(error)
-                raise
             finally:
                 self._has_failed, self._is_in_iteration = True, False
         self._has_failed, self._failed_index = False, None
@@ -188,13 +183,6 @@ class TrainingState:
                         "all from a saved state"
                     ) from failure
             time.sleep(RETRY_DELAY_SECONDS)
-
-    def _check_recomputation(self, error: CheckpointError) -> None:
-        """A layer that is recomputed without a lost rank's tokens has tensors of other shapes."""
-        self.client._backward_state.discard_open_step()
-        self.client.synchronize()
-        if lost_ranks := self.client._native.get_iteration_lost_ranks():
-            raise RankLost(f"ranks {lost_ranks} were lost during the backward pass") from error
 
     def _skip_failed_iteration(self, timeout: float | None) -> None:
         """Enters it again, which pairs the processes if all have stopped there."""
