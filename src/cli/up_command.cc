@@ -80,8 +80,9 @@ void WarnOfOverriddenFlags(const StateDirectory& state_directory, const ClusterF
 int RunUp(const UpArguments& arguments) {
   const Time start = ReadClock();
   const StateDirectory state_directory(arguments.state_directory);
-  const std::vector<HostEntry> hosts =
-      arguments.host_file.empty() ? std::vector<HostEntry>() : LoadHostFile(arguments.host_file);
+  const std::vector<HostEntry> hosts = arguments.host_file.empty()
+                                           ? std::vector<HostEntry>()
+                                           : LoadHostFile(arguments.host_file, arguments.host_name);
   const ClusterConfig config = ResolveConfig(state_directory, arguments, hosts);
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,

@@ -115,3 +115,12 @@ def test_drain_counts_no_member_of_a_drained_host(create_hosts):
     hosts.start_all()
     hosts.run("d", "drain", "--host=a")
     hosts.assert_refused("d", "and the drained host a", "drain", "--host=b")
+
+
+def test_member_of_another_cluster_is_not_healthy(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    hosts.run("a", "down")
+    deployment = hosts.read_deployment("a") | {"etcd_cluster_id": "1"}
+    (tmp_path / "a/deployment.json").write_text(json.dumps(deployment))
+    wait_until(lambda: "another etcd cluster" in hosts.get_status()["etcd_members"][1]["error"])

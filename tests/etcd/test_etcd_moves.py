@@ -5,6 +5,8 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from hosts_support import run_in_parallel
 from python_support import wait_until
 
@@ -156,3 +158,35 @@ def test_member_with_an_unfinished_move_can_be_recovered(create_hosts, tmp_path)
     run_in_parallel(lambda name: hosts.run(name, "up"), "abcd")
     hosts.wait_until_healthy()
     hosts.assert_stored(*result)
+
+
+@pytest.mark.parametrize(
+    "knowledge",
+    [
+        "addresses",
+        "host_file",
+        pytest.param("none", marks=pytest.mark.xfail(strict=True, reason="OP552: no address")),
+    ],
+)
+def test_host_that_missed_the_moves_finds_etcd(create_hosts, knowledge):
+    hosts = create_hosts("--torus=2x1x3", a="z=0 etcd", b="z=1", c="z=2 deferred")
+    address = hosts.addresses["c"]
+    if knowledge != "addresses":
+        hosts.addresses["c"] = ""
+        hosts.write_host_file()
+    run_in_parallel(hosts.start, "ab")
+    hosts.run("b", "down")
+    hosts.addresses["c"] = address
+    hosts.write_host_file()
+    hosts.start("c", create=False)
+    for member in (0, 1):
+        hosts.run("c", "move-etcd", f"--member={member}")
+    hosts.run("a", "down")
+    if knowledge == "host_file":
+        hosts.start("b", "--no-wait", create=False)
+    else:
+        hosts.run("b", "up", "--no-wait")
+    deadline = time.monotonic() + (5 if knowledge == "none" else 60)
+    while hosts.read_deployment("b")["etcd_host_indexes"] != [2, 2, 0]:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)

@@ -227,3 +227,22 @@ def test_host_regains_its_address_beside_a_cluster_with_the_same_credentials(nam
     run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "ac")
     hosts.run("b", "up", "--timeout=15")
     hosts.run_step("b")
+
+
+def test_hosts_start_although_the_name_of_a_dead_one_is_gone(create_hosts, hulmesh_path, tmp_path):
+    hosts = create_hosts("--replicas=3", a="z=0", b="z=1 etcd", c="z=2")
+    isolate_name_resolution(hosts, hulmesh_path, tmp_path)
+    hosts.addresses = {name: f"{name}.invalid" for name in "abc"}
+    hosts.write_host_file()
+    names = (tmp_path / "names").read_text()
+    remaining_names = "".join(names.splitlines(keepends=True)[:2])
+    (tmp_path / "names").write_text(remaining_names)
+    assert "cannot resolve c.invalid" in hosts.start("b", check=False).stderr
+    (tmp_path / "names").write_text(names)
+    hosts.start_all()
+    hosts.run("c", "down")
+    (tmp_path / "names").write_text(remaining_names)
+    for flags in ((), ("--remove",)):
+        hosts.run("a", "down", *flags)
+        hosts.start("a", create=False)
+        hosts.run_step()

@@ -122,3 +122,21 @@ def test_host_with_a_new_disk_starts_while_another_is_down(create_hosts):
     hosts.run("d", "down")
     hosts.run("c", "down", "--remove")
     assert "of host d are missing" in hosts.start("c", create=False).stderr
+
+
+def test_repair_keeps_a_link_and_removal_deletes_the_data_behind_it(
+    start_cluster, run_hulmesh, tmp_path
+):
+    directory = start_cluster("--torus=2x1x1", "--experts=8", "--hidden=32")
+    with hulmesh.connect(directory, [0]) as client:
+        client.exchange(make_batches(client, 5))
+    run_hulmesh("down", "--state-dir", directory)
+    for name, path in (("etcd", "etcd/1/data"), ("machines", "machines")):
+        shutil.move(directory / path, tmp_path / name)
+        (directory / path).symlink_to(tmp_path / name)
+        (tmp_path / name / "foreign").touch()
+    shutil.rmtree(directory / "etcd/1/data/member")
+    run_hulmesh("up", "--state-dir", directory)
+    assert (tmp_path / "etcd/member").exists()
+    run_hulmesh("down", "--state-dir", directory, "--remove")
+    assert [path.name for path in tmp_path.glob("*/*")] == ["foreign"] * 2

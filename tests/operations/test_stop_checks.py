@@ -199,7 +199,7 @@ def write_placement(directory, machine_count, host):
 
 
 def test_leader_that_connects_the_other_members_is_not_safe_to_stop(create_hosts, tmp_path):
-    options = FOUR_HOSTS | {"d": "z=3-5"}
+    options = FOUR_HOSTS | {"d": "z=3-4", "e": "z=5"}
     hosts = create_hosts(write_placement(tmp_path, 6, host=5), torus="1x1x6", **options)
     hosts.start_all()
     entries = hosts.post_to_etcd(0, "cluster/member/list", {})["members"]

@@ -118,8 +118,14 @@ bool AnnounceHostWithHostFile(const StateDirectory& state_directory, const Clust
       --generation;
     }
   }
-  const bool has_quorum =
-      AnnounceHost(state_directory, config, ListEtcdAddresses(requested), deployment);
+  // A host that has joined meanwhile may have got a member, and need not be marked.
+  Deployment new_hosts = requested;
+  for (int host = 0; host < std::ssize(new_hosts.host_ips); ++host) {
+    if (new_hosts.host_ips[host] == saved.host_ips.at(host)) new_hosts.host_ips[host].clear();
+  }
+  std::vector<TcpAddress> addresses = FindMovedEtcdMembers(new_hosts);
+  std::ranges::copy(ListEtcdAddresses(requested), std::back_inserter(addresses));
+  const bool has_quorum = AnnounceHost(state_directory, config, addresses, deployment);
   for (const int host : contradicted_hosts) {
     if (deployment.host_generations[host] > saved.host_generations.at(host)) continue;
     deployment.host_generations[host] = saved.host_generations.at(host);
@@ -328,6 +334,7 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
                                   options.may_create_cluster, deployment)
              : FindSettingsToAdopt(state_directory, requested_config, deployment, options);
   const ClusterConfig& config = running_config ? *running_config : requested_config;
+  if (is_new) RequireResolvedNames(deployment);
   if (is_new && options.may_create_cluster && !running_config)
     RequireInitialEtcdHosts(config, deployment);
   RequireUnreplacedHost(deployment);

@@ -12,12 +12,14 @@
 #include "base/check.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/credential_rotation.h"
+#include "operations/cluster/etcd_member.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
 #include "operations/deployment/credentials.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
+#include "storage/format/result_log_format.h"
 
 namespace hulmesh {
 namespace {
@@ -56,6 +58,22 @@ void InstallSignalHandlers() {
   }
 }
 
+// A symbolic link may lead to a disk with foreign files, so this names the cluster's own.
+void RemoveDataBehindLinks(const StateDirectory& state_directory) {
+  for (const MachineId machine : ListLocalMachines(state_directory)) {
+    std::error_code ignored;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(state_directory.GetDataDirectory(machine), ignored)) {
+      if (ParseSegmentName(entry.path().filename().native())) RemoveDirectoryTree(entry.path());
+    }
+    RemoveDirectoryTree(state_directory.GetMachineDirectory(machine));
+  }
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    WipeEtcdMember(state_directory, member);
+    RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+  }
+}
+
 }  // namespace
 
 // The time of cluster.json needs no free space. It is the minimum if the file is absent.
@@ -80,9 +98,12 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
     return process_count;
   }
   ReleaseStartReserve(state_directory);
+  RemoveDirectoryTree(
+      state_directory.GetConfigPath());  // First: it marks the directory as complete.
+  RemoveDataBehindLinks(state_directory);
   for (const std::filesystem::path& path :
-       {state_directory.GetConfigPath(), state_directory.GetMachinesRoot(),
-        state_directory.GetEtcdRoot(), state_directory.GetCredentialsDirectory(),
+       {state_directory.GetMachinesRoot(), state_directory.GetEtcdRoot(),
+        state_directory.GetCredentialsDirectory(),
         GetAlternateDirectory(state_directory.GetCredentialsDirectory()),
         GetRotationScratchDirectory(state_directory), state_directory.GetDeploymentPath(),
         GetDeploymentLockPath(state_directory), GetUnusedMarkerPath(state_directory),

@@ -479,7 +479,10 @@ bool IsNewEtcdMember(const StateDirectory& state_directory, int member) {
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
-  RemoveDirectoryTree(GetEtcdDataPath(state_directory, member));
+  const std::filesystem::path data_path = GetEtcdDataPath(state_directory, member);
+  if (!std::filesystem::is_symlink(data_path)) return RemoveDirectoryTree(data_path);
+  for (const char* name : {"member", "recovery", kTokenFileName})
+    RemoveDirectoryTree(data_path / name);
 }
 
 bool IsMarkedAsRemoved(const StateDirectory& state_directory, int member) {

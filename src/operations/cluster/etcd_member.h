@@ -23,7 +23,8 @@ void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment&
 void AllowClusterCreation(const StateDirectory& state_directory, const Deployment& deployment);
 // Returns whether the member has never run, and has not found that it replaces another one.
 [[nodiscard]] bool IsNewEtcdMember(const StateDirectory& state_directory, int member);
-// Deletes the data of a member that is not running.
+// Deletes the data of a member that is not running. A symbolic link to it stays, as do foreign
+// files there.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
 
 // Returns whether a quorum lacks the id of the member's data. That data then never runs again,

@@ -11,22 +11,6 @@
 #include "operations/etcd/predecessor_probe.h"
 
 namespace hulmesh {
-namespace {
-
-// Returns the open client ports of etcd on the hosts to which `deployment` assigns no member. A
-// host file says nothing about the members' moves.
-std::vector<TcpAddress> FindMovedMembers(const Deployment& deployment) {
-  std::vector<TcpAddress> addresses;
-  for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
-    const std::string& ip = deployment.host_ips[host];
-    if (ip.empty() || !deployment.GetEtcdMembers(host).empty()) continue;
-    for (int member = 0; member < kEtcdMemberCount; ++member)
-      addresses.push_back({ip, deployment.GetEtcdClientAddress(member).port});
-  }
-  return ListOpenPorts(addresses);
-}
-
-}  // namespace
 
 void ResolveHostAddresses(Deployment& deployment) {
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
@@ -35,9 +19,18 @@ void ResolveHostAddresses(Deployment& deployment) {
   std::ignore = ListenOnTcpSocket({deployment.GetLocalIp()});
 }
 
+void RequireResolvedNames(const Deployment& deployment) {
+  for (const auto& [host, dns_name] : deployment.dns_names) {
+    Require(!deployment.host_ips.at(host).empty(),
+            "cannot resolve {} of host {} to an IP address, and no running cluster has its address",
+            dns_name, deployment.GetHostName(host));
+  }
+}
+
 void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout) {
   const auto has_open_port = [&] {
-    return IsAnyPortOpen(ListEtcdAddresses(deployment)) || !FindMovedMembers(deployment).empty();
+    return IsAnyPortOpen(ListEtcdAddresses(deployment)) ||
+           !FindMovedEtcdMembers(deployment).empty();
   };
   Require<Error>(RetryUntil(ReadClock() + timeout, has_open_port),
                  "this state directory is new, and no etcd member of the host file answers. To "
@@ -64,7 +57,7 @@ std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
   if (auto running_config = check_host(ListEtcdAddresses(deployment))) return running_config;
   // A host without a member creates nothing, and a new cluster has many of them.
   if (may_create_cluster && deployment.GetLocalEtcdMembers().empty()) return std::nullopt;
-  std::vector<TcpAddress> addresses = FindMovedMembers(deployment);
+  std::vector<TcpAddress> addresses = FindMovedEtcdMembers(deployment);
   std::erase_if(addresses, [&](const TcpAddress& address) {
     return IsUnrelatedEtcdPort(address, credentials_directory);
   });
@@ -90,7 +83,7 @@ bool AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& co
   }
   // A recovery may have reverted a move that this host has seen.
   if (ListLocalMembersWithData(state_directory, deployment) != deployment.GetLocalEtcdMembers())
-    std::ranges::copy(FindMovedMembers(deployment), std::back_inserter(addresses));
+    std::ranges::copy(FindMovedEtcdMembers(deployment), std::back_inserter(addresses));
   EtcdGateway gateway(addresses, state_directory.GetCredentialsDirectory(), timeout);
   try {
     SynchronizeDeployment(state_directory, config, gateway, deployment);

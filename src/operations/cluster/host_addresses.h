@@ -10,6 +10,9 @@ namespace hulmesh {
 // Resolves all DNS names again. Throws IoError if this host's address is then not a local one.
 void ResolveHostAddresses(Deployment& deployment);
 
+// Throws InvalidArgument if neither DNS nor etcd has given the address of a host with a DNS name.
+void RequireResolvedNames(const Deployment& deployment);
+
 // Throws Error, which names `--create`, unless an etcd member accepts a connection within
 // `timeout`.
 void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout);

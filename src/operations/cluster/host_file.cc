@@ -19,7 +19,7 @@ namespace {
 constexpr std::array<std::string_view, 4> kRangeNames = {"x", "y", "z", "machines"};
 constexpr int kMachineAxis = 3;
 
-HostEntry ParseHost(std::string name, std::istream& words) {
+HostEntry ParseHost(std::string name, std::istream& words, bool must_resolve) {
   HostEntry host{.name = std::move(name)};
   std::string address;
   for (std::string word; words >> word;) {
@@ -44,8 +44,14 @@ HostEntry ParseHost(std::string name, std::istream& words) {
   }
   if (address.empty() && host.is_deferred) return host;
   if (address.empty()) address = host.name;
-  host.ip = ResolveHost(address);
   if (!IsIpv6(address) && inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
+  try {
+    host.ip = ResolveHost(address);
+  } catch (const InvalidArgument&) {
+    if (must_resolve || host.dns_name.empty()) throw;
+    if (host.is_deferred) host.dns_name.clear();  // It publishes its name when it joins.
+    return host;
+  }
   // The resolver reads a number with a leading zero as octal.
   Require(!host.dns_name.empty() || IsIpv6(address) ||
               !std::regex_search(address, std::regex(R"((^|\.)0\d)")),
@@ -185,14 +191,14 @@ void AssignDeferredMachines(const std::vector<HostEntry>& hosts, ClusterConfig& 
 
 }  // namespace
 
-std::vector<HostEntry> ParseHostFile(std::string_view text) {
+std::vector<HostEntry> ParseHostFile(std::string_view text, std::string_view local_name) {
   std::vector<HostEntry> hosts;
   for (const TextLine& line : SplitLines(text, "the host file")) {
     std::istringstream words(line.text);
     std::string name;
     words >> name;
     try {
-      HostEntry host = ParseHost(name, words);
+      HostEntry host = ParseHost(name, words, local_name.empty() || name == local_name);
       for (const HostEntry& other : hosts) {
         Require(other.name != host.name, "host '{}' is listed twice", name);
         if (other.ip.empty() || host.ip.empty()) continue;
@@ -212,8 +218,9 @@ std::vector<HostEntry> ParseHostFile(std::string_view text) {
   return hosts;
 }
 
-std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path) {
-  return ParseHostFile(ReadWholeFile(path));
+std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path,
+                                    std::string_view local_name) {
+  return ParseHostFile(ReadWholeFile(path), local_name);
 }
 
 std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
@@ -287,7 +294,7 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, const ClusterConf
           marked_count, kEtcdMemberCount);
   std::vector<int> etcd_hosts;
   for (int index = 0; index < std::ssize(hosts); ++index) {
-    Require(!hosts[index].runs_etcd || !hosts[index].ip.empty(),
+    Require(!hosts[index].runs_etcd || !hosts[index].ip.empty() || !hosts[index].dns_name.empty(),
             "host '{}' is marked with `etcd`, and so needs an address", hosts[index].name);
     if (hosts[index].runs_etcd) etcd_hosts.push_back(index);
   }

@@ -25,7 +25,7 @@ struct HostEntry {
   };
 
   std::string name;
-  std::string ip;               // Empty for a deferred host whose address is unknown.
+  std::string ip;  // Empty if a deferred host has no address, or `dns_name` is unresolved.
   std::array<Range, 4> ranges;  // x, y, z and machine index.
   bool runs_etcd = false;
   std::string rack;
@@ -34,8 +34,11 @@ struct HostEntry {
 };
 
 // All functions throw InvalidArgument, naming the line or the machine.
-[[nodiscard]] std::vector<HostEntry> ParseHostFile(std::string_view text);
-[[nodiscard]] std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path);
+// With `local_name`, only that host's DNS name must resolve, since that of a dead host may be gone.
+[[nodiscard]] std::vector<HostEntry> ParseHostFile(std::string_view text,
+                                                   std::string_view local_name = {});
+[[nodiscard]] std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path,
+                                                  std::string_view local_name = {});
 
 // Returns ClusterConfig::host_indexes.
 [[nodiscard]] std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,

@@ -197,7 +197,12 @@ std::string FindRootCause(const StateDirectory& state_directory, const ClusterCo
           FindLastLine(GetEtcdLogPath(state_directory, member), "has no data", kEtcdStartPrefix);
       if (!wait.empty()) cause = wait;
     }
-    return fmt::format("{}; etcd has no quorum: {}", deficit, cause);
+    const bool lacks_address = std::ranges::count(deployment.host_ips, "") > 0;
+    return fmt::format("{}; etcd has no quorum: {}{}", deficit, cause,
+                       lacks_address
+                           ? "; if members have moved to hosts that joined while this one was "
+                             "down, repeat `hulmesh up` with the current --host-file"
+                           : "");
   }
   try {
     const ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), 2s);

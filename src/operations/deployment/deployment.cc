@@ -43,6 +43,7 @@ void Deployment::SetAddress(int host_index, const std::string& ip, const std::st
 std::vector<std::string> Deployment::ListEtcdIps() const {
   std::vector<std::string> ips;
   for (const int host_index : etcd_host_indexes) ips.push_back(host_ips.at(host_index));
+  std::erase(ips, "");
   return ips;
 }
 

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 // Keeps the polls of all hosts together near 20 a second, until the interval reaches its limit.
 constexpr Duration kPollIntervalPerHost = 50ms;
 constexpr Duration kMaxPollInterval = 5s;
+constexpr int kSearchedHostsPerPoll = 32;
 
 }  // namespace
 
@@ -216,6 +217,7 @@ void DeploymentWatcher::PollEtcd() {
   } catch (const IoError&) {
     // The status reports an etcd that is down. Its hosts may also have restarted with new
     // addresses since this one resolved their names.
+    SearchForMovedMembers();
     return ResolveEtcdHosts();
   }
   if (has_served_ && deployment_.etcd_cluster_id.empty()) {
@@ -237,6 +239,18 @@ void DeploymentWatcher::PollEtcd() {
   if (!gateway_->GetCorruptionWarning().empty()) LogWarningOnce(gateway_->GetCorruptionWarning());
   version_ = version;
   peer_urls_ = peer_urls;
+}
+
+// The members may have moved while this host was down.
+void DeploymentWatcher::SearchForMovedMembers() {
+  std::vector<TcpAddress> addresses =
+      FindMovedEtcdMembers(deployment_, next_searched_host_, kSearchedHostsPerPoll);
+  next_searched_host_ =
+      (next_searched_host_ + kSearchedHostsPerPoll) % static_cast<int>(deployment_.host_ips.size());
+  if (addresses.empty()) return;
+  std::ranges::copy(ListEtcdAddresses(deployment_), std::back_inserter(addresses));
+  gateway_.emplace(addresses, state_directory_.GetCredentialsDirectory(),
+                   EtcdConnection::kTransferTimeout);
 }
 
 void DeploymentWatcher::ResolveEtcdHosts() {

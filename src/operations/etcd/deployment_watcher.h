@@ -52,6 +52,7 @@ class DeploymentWatcher {
   // Returns whether this node polls for its host now.
   [[nodiscard]] bool ClaimPoll();
   void PollEtcd();
+  void SearchForMovedMembers();
   void ResolveEtcdHosts();
   void SynchronizeRecords();
 
@@ -66,6 +67,7 @@ class DeploymentWatcher {
   std::string version_;                 // Of the records that the file has.
   std::vector<std::string> peer_urls_;  // Of this host's members, as etcd has them.
   bool has_published_settings_ = false;
+  int next_searched_host_ = 0;
   std::string latest_error_;
 
   std::mutex mutex_;

@@ -331,10 +331,26 @@ std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment) {
       const TcpAddress address{
           deployment.GetEtcdClientAddress(member).ip,
           deployment.GetEtcdClientAddress((member + offset) % kEtcdMemberCount).port};
-      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+      if (!address.ip.empty() && std::ranges::count(addresses, address) == 0)
+        addresses.push_back(address);
     }
   }
   return addresses;
+}
+
+std::vector<TcpAddress> FindMovedEtcdMembers(const Deployment& deployment, int first_host,
+                                             int max_host_count) {
+  const auto host_count = static_cast<int>(deployment.host_ips.size());
+  const std::vector<std::string> etcd_ips = deployment.ListEtcdIps();
+  std::vector<TcpAddress> addresses;
+  for (int offset = 0; offset < std::min(host_count, max_host_count); ++offset) {
+    const int host = (first_host + offset) % host_count;
+    const std::string& ip = deployment.host_ips[host];
+    if (ip.empty() || std::ranges::count(etcd_ips, ip) > 0) continue;  // Hosts may share one.
+    for (int member = 0; member < kEtcdMemberCount; ++member)
+      addresses.push_back({ip, deployment.GetEtcdClientAddress(member).port});
+  }
+  return ListOpenPorts(addresses);
 }
 
 }  // namespace hulmesh

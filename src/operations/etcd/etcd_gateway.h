@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -80,5 +81,11 @@ void VerifyMemberData(EtcdConnection& connection, const std::string& member_id);
 // Returns the members' client addresses, and then the other members' ports on their hosts, because
 // a host file says which hosts have a member, but after a move not which one.
 [[nodiscard]] std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment);
+// Returns the open client ports of etcd on the hosts to which `deployment` assigns no member:
+// neither a host file nor a stopped host follows the members' moves. It probes the hosts from
+// `first_host` on.
+[[nodiscard]] std::vector<TcpAddress> FindMovedEtcdMembers(const Deployment& deployment,
+                                                           int first_host = 0,
+                                                           int max_host_count = INT_MAX);
 
 }  // namespace hulmesh
