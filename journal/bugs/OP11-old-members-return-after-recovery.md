@@ -20,6 +20,9 @@ Every path that deletes such data, or advises that, first calls `ImportOutcomesO
 the outcomes of the skipped steps into the archive. `up` does so before it starts the nodes, which drop a copy whose outcome they cannot find. If the import fails, the message says to keep the data.
 See [the design](../etcd-recovery.md#old-members-that-return).
 
+The first version blocked `up` on the old host of any member that had moved after a recovery: etcd panics if `--force-new-cluster` meets the member's own removal. The history checker found it.
+Such data is now skipped, since the quorum that removed the member has its outcomes (`test_member_that_moves_after_a_recovery_leaves_no_data`).
+
 ## What remains
 
 From reading, and not run:

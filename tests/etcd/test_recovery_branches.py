@@ -84,3 +84,18 @@ def test_outcome_survives_the_loss_of_both_members_that_have_it(create_hosts, tm
     hosts.run("a", "recover", "--accept-loss")
     run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
     assert_outcomes_are_known(hosts, steps)
+
+
+def test_member_that_moves_after_a_recovery_leaves_no_data(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.stop_all()
+    for path in ("b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.start_all()
+    for member, name in enumerate("ab"):
+        hosts.run("d", "move-etcd", f"--member={member}")
+        hosts.run(name, "down")
+        hosts.run(name, "up")
+        assert not (tmp_path / name / f"etcd/{member}").exists()

@@ -9,6 +9,7 @@
 #include "control/commit/history_reader.h"
 #include "control/commit/log_recovery.h"
 #include "control/commit/outcome_import.h"
+#include "hulmesh/types.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "operations/cluster/cluster_processes.h"
@@ -95,36 +96,57 @@ void CopyDurably(const fs::path& source, const fs::path& destination) {
   SyncDirectory(destination);
 }
 
+// Returns false if the process exits before it answers.
+bool WaitForIsolatedMember(const Deployment& deployment, const StateDirectory& scratch,
+                           const fs::path& pid_path) {
+  for (const Time deadline = ReadClock() + kEtcdStartTimeout; FindProcess(pid_path);) {
+    try {
+      BlockingEtcdClient(deployment, scratch, EtcdCall::kTimeout).RunRequest({});
+      return true;
+    } catch (const Unavailable&) {
+      if (ReadClock() >= deadline) throw;
+    }
+  }
+  return false;
+}
+
 // Runs a copy of the stopped member's data alone, calls `action` with a client of it, and ends it.
-// The copy stays in the returned directory. That has no credentials, so the client can reach only
-// the isolated member, and no node can.
-StateDirectory RunIsolatedCopy(const StateDirectory& state_directory, int member,
-                               const fs::path& executable, const fs::path& pid_path,
-                               Duration timeout,
-                               const std::function<void(BlockingEtcdClient&)>& action) {
-  StateDirectory scratch(GetScratchPath(state_directory, member));
+// The copy stays in the state directory `scratch`. That has no credentials, so the client can reach
+// only the isolated member, and no node can. Returns false, without the call, if the member's own
+// log has its removal.
+bool RunIsolatedCopy(const StateDirectory& state_directory, const StateDirectory& scratch,
+                     int member, const fs::path& executable, const fs::path& pid_path,
+                     const std::function<void(BlockingEtcdClient&)>& action) {
   fs::remove_all(scratch.GetRoot());
   RequireSpaceForCopy(GetEtcdContentPath(state_directory, member));
   CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
   CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
   fs::remove(GetEtcdContentPath(scratch, member) / kImportedFileName);
+  const fs::path log_path = GetEtcdLogPath(state_directory, member);
+  const std::size_t log_offset = fs::exists(log_path) ? fs::file_size(log_path) : 0;
   SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
                               "--member", std::to_string(member), std::string(kIsolatedEtcdFlag)},
-                .log_path = GetEtcdLogPath(state_directory, member),
+                .log_path = log_path,
                 .pid_path = pid_path});
   spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
   Deployment deployment = LoadDeployment(state_directory);
   deployment.etcd_host_indexes.at(member) = deployment.local_host_index;  // It may have moved.
   try {
-    BlockingEtcdClient etcd(deployment, scratch, timeout);
+    if (!WaitForIsolatedMember(deployment, scratch, pid_path)) {
+      // --force-new-cluster removes the other members, and Raft then panics.
+      Require<Error>(
+          ReadWholeFile(log_path).find("removed all voters", log_offset) != std::string::npos,
+          "etcd has exited on a copy of the member's data");
+      return false;
+    }
+    BlockingEtcdClient etcd(deployment, scratch, kEtcdStartTimeout);
     action(etcd);
   } catch (const Error& error) {
     KillProcesses(std::array{pid_path});
-    throw Error(
-        fmt::format("{}; see {}", error.what(), GetEtcdLogPath(state_directory, member).native()));
+    throw Error(fmt::format("{}; see {}", error.what(), log_path.native()));
   }
   KillProcesses(std::array{pid_path});
-  return scratch;
+  return true;
 }
 
 EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member) {
@@ -174,14 +196,15 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   // No node may see the member alone before its log has skipped the lost numbers.
   ReleaseStartReserve(state_directory);
   EtcdRecoveryResult result;
-  const StateDirectory scratch = RunIsolatedCopy(
-      state_directory, member, executable, state_directory.GetEtcdPidPath(member),
-      kEtcdStartTimeout, [&](BlockingEtcdClient& etcd) {
-        result = RewriteLog(config, etcd, member);
-        DeleteCorruptEntries(StateDirectory(GetScratchPath(state_directory, member)), member);
-        WriteUntilSnapshot(
-            GetEtcdDataPath(StateDirectory(GetScratchPath(state_directory, member)), member), etcd);
-      });
+  const StateDirectory scratch(GetScratchPath(state_directory, member));
+  const auto rewrite_copy = [&](BlockingEtcdClient& etcd) {
+    result = RewriteLog(config, etcd, member);
+    DeleteCorruptEntries(scratch, member);
+    WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
+  };
+  Require<Error>(RunIsolatedCopy(state_directory, scratch, member, executable,
+                                 state_directory.GetEtcdPidPath(member), rewrite_copy),
+                 "etcd member {} has moved to another host; run this there", member);
   result.member = member;
   ExchangeDirectories(GetEtcdContentPath(state_directory, member),
                       GetEtcdContentPath(scratch, member));
@@ -205,16 +228,16 @@ void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member
                                 std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
     if (current.GetReplica().GetRegistry().results.skipped_steps.IsEmpty()) return;
     std::uint64_t imported_count = 0;
-    // The caller may itself be the process of the member's pid file.
-    const fs::path pid_path =
-        StateDirectory(GetScratchPath(state_directory, member)).GetEtcdPidPath(member);
-    const StateDirectory scratch = RunIsolatedCopy(
-        state_directory, member, executable, pid_path, 2 * kImportRequestTimeout,
-        [&](BlockingEtcdClient& old_etcd) {
-          const HistoryReader old(config, {},
-                                  std::bind_front(&BlockingEtcdClient::RunRequest, &old_etcd));
-          imported_count = ImportSkippedOutcomes({}, old, current);
-        });
+    const auto import_outcomes = [&](BlockingEtcdClient& old_etcd) {
+      const HistoryReader old(config, {},
+                              std::bind_front(&BlockingEtcdClient::RunRequest, &old_etcd));
+      imported_count = ImportSkippedOutcomes({}, old, current);
+    };
+    // The caller may itself be the process of the member's pid file. If the member's log has its
+    // removal, the quorum that has removed it has all its outcomes.
+    const StateDirectory scratch(GetScratchPath(state_directory, member));
+    RunIsolatedCopy(state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member),
+                    import_outcomes);
     fs::remove_all(scratch.GetRoot());
     WritePrivateFile(marker_path, "");
     AppendToClusterLog(state_directory,

@@ -195,7 +195,7 @@ class EtcdGateway::QuorumRead {
       gateway_.addresses_.push_back(address);
       candidates_.push_back(address);
     }
-    std::ranges::stable_partition(candidates_, [&](const TcpAddress& address) {
+    std::stable_partition(candidates_.begin(), candidates_.end(), [&](const TcpAddress& address) {
       return std::ranges::count(listed_addresses, address) > 0;
     });
     gateway_.has_listed_all_members_ = listed_addresses.size() == kEtcdMemberCount;
