@@ -14,12 +14,18 @@ A repair held the host lists of all layers several times, at 56 bytes an expert,
 
 ## Fix
 
-A repair takes the layers of at most 2^20 experts, in rotation, and a request builds its rows one layer at a time. If an allocation fails, the rebalancer logs the sizes and tries again after 5 s.
+A repair unpacks one layer at a time, and keeps its targets in 4 bytes an expert. If an allocation fails, the rebalancer logs the sizes and tries again after 5 s. A root's own stall no longer counts towards etcd's timeout; a grace of 0.1 s after it had not sufficed.
+
+The first attempt repaired 128 layers in each change. That was worse: every change rebuilds the whole placement on every node, so five of the eight took 59 s on a loaded host, and the root still ran out of 900 MiB.
+
+## What remains
+
+Applying a placement is no optional task. A node that cannot hold two placements and a snapshot, which is several hundred MiB at this size, still exits. The root also plans the change on its event loop, for seconds at this size.
 
 ## Cost
 
-A placement of that size needs eight changes for one repair. One of 256 experts and 58 layers needs one, as before.
+None at ordinary sizes.
 
 ## Test
 
-`RepairsALargePlacementInSeveralChanges` and `RepairIsRepeatedAfterALackOfMemoryOrThreads` in `rebalancer_test.cc`.
+`PackedHostsTest`, and `RepairIsRepeatedAfterALackOfMemoryOrThreads` in `rebalancer_test.cc`.

@@ -91,6 +91,7 @@ struct ClusterState {
   // eviction, which follow the link states.
   Time confirmation_time{};
   Time poll_time{};
+  Duration pause_duration{};  // Of a pause that has ended at `poll_time`, or zero.
   std::optional<Port> parent_port;
   std::vector<Port> child_ports;
 

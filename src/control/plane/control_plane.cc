@@ -378,7 +378,8 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
 }
 
 void ControlPlane::Poll() {
-  if (state_.HasPaused(now_))
+  state_.pause_duration = state_.HasPaused(now_) ? now_ - state_.poll_time : Duration{};
+  if (state_.pause_duration > Duration{})
     state_.confirmation_time = std::max(state_.confirmation_time, now_ + kLinkStateDelay);
   state_.poll_time = now_;
   const LocalFacts facts = environment_.GetLocalFacts();

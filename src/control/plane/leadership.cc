@@ -390,7 +390,10 @@ void Leadership::ResignLeadership() {
 void Leadership::Poll(const LocalFacts& facts) {
   has_step_in_flight_ = facts.has_step_in_flight;
   if (etcd_call_.IsBusy()) {
-    const Duration elapsed_time = now_ - etcd_call_.GetStartTime();
+    // A pause of this process delays its request or the reading of the answer, and not etcd.
+    call_time_ =
+        std::min(now_, std::max(call_time_, etcd_call_.GetStartTime()) + state_.pause_duration);
+    const Duration elapsed_time = now_ - call_time_;
     if (elapsed_time < EtcdCall::kTimeout ||
         (elapsed_time < kEtcdTimeoutFactor * EtcdCall::kTimeout &&
          HasOtherResignedMachine(state_))) {

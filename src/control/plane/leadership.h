@@ -110,6 +110,7 @@ class Leadership {
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
   Time last_write_time_{};
+  Time call_time_{};            // The start of `etcd_call_`, plus this process's pauses since then.
   Time last_commit_time_{};     // Of a step, by this machine.
   Time last_search_time_;       // For this machine's component.
   int max_component_size_ = 0;  // Before its first epoch.

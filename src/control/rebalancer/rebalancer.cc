@@ -46,11 +46,10 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
 }  // namespace
 
 Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector,
-                       RebalancerEnvironment& environment, int max_repaired_expert_count)
+                       RebalancerEnvironment& environment)
     : state_(state),
       collector_(collector),
       environment_(environment),
-      max_repaired_expert_count_(max_repaired_expert_count),
       random_(state.incarnation),
       layers_(state.config.layer_count, LayerSchedule(state.config)) {}
 
@@ -334,9 +333,7 @@ std::vector<int> Rebalancer::ListDeficientLayers(int max_count) const {
         groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
   };
   std::vector<int> layers;
-  const auto layer_count = static_cast<int>(layers_.size());
-  for (int offset = 0; offset < layer_count && std::ssize(layers) < max_count; ++offset) {
-    const int layer = (first_repair_layer_ + offset) % layer_count;
+  for (int layer = 0; layer < std::ssize(layers_) && std::ssize(layers) < max_count; ++layer) {
     const HostLists all_hosts = GetHosts(layer);
     if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
                              [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
@@ -351,10 +348,7 @@ std::vector<int> Rebalancer::ListDeficientLayers(int max_count) const {
 void Rebalancer::StartRepair() {
   if (computation_ && computation_->stop.stop_requested()) return;
   const HostConstraints constraints = MakeConstraints();
-  // Layers that cannot be repaired must not keep the later ones waiting.
-  if (targets_.empty() && !computation_) first_repair_layer_ = next_repair_layer_;
-  const std::vector<int> layers =
-      ListDeficientLayers(max_repaired_expert_count_ / state_.config.expert_count);
+  const std::vector<int> layers = ListDeficientLayers(kMaxLayerCount);
   needs_repair_ = !layers.empty() && std::ranges::max(constraints.slot_limits) > 0;
   if (!needs_repair_) return;
   if (computation_) {
@@ -362,18 +356,22 @@ void Rebalancer::StartRepair() {
     return;
   }
   needs_repair_ = false;
-  next_repair_layer_ = layers.back() + 1;
   auto computation = std::make_shared<Computation>();
   std::map<int, std::vector<double>> pick_rates;
-  for (const int layer : layers) {
-    computation->initial_hosts[layer] = GetHosts(layer);
-    pick_rates[layer] = layers_[layer].GetPickRates();
-  }
+  for (const int layer : layers) pick_rates[layer] = layers_[layer].GetPickRates();
+  const VersionedPlacement& current = state_.registry.placements.GetCurrent();
+  computation->placement_version = current.version;
   StartComputation(std::move(computation),
-                   [constraints, pick_rates](const MachineGraph& graph, Computation& result) {
-                     for (const auto& [layer, hosts] : result.initial_hosts) {
-                       result.repaired_hosts[layer] =
-                           ReplaceLostHosts(graph, hosts, pick_rates.at(layer), constraints);
+                   [constraints, pick_rates = std::move(pick_rates), placement = current.placement,
+                    machines = MachineSet::MakeFull(state_.config.GetMachineCount())](
+                       const MachineGraph& graph, Computation& result) {
+                     for (const auto& [layer, rates] : pick_rates) {
+                       const HostLists hosts = placement->ListLiveHosts(layer, machines);
+                       const HostLists repaired =
+                           ReplaceLostHosts(graph, hosts, rates, constraints);
+                       if (repaired == hosts) continue;
+                       result.repair_move_count += CountMoves(hosts, repaired);
+                       result.repaired_hosts[layer] = PackedHosts(repaired);
                      }
                    });
 }
@@ -396,8 +394,8 @@ void Rebalancer::CollectNextStatistics(Time now) {
       is_collecting_ = false;
       has_new_counts_ = true;
       const auto target = targets_.find(layer);
-      layers_[layer].SetCounts(statistics,
-                               target == targets_.end() ? GetHosts(layer) : target->second);
+      layers_[layer].SetCounts(
+          statistics, target == targets_.end() ? GetHosts(layer) : target->second.Unpack());
       if (layers_[layer].GetDueSearch() != SearchEffort::kReplicaCounts) return;
       StopFullSearch();
       next_collection_time_ = {};
@@ -414,15 +412,15 @@ void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) 
   if (layers_[due.layer].GetDueSearch() != due.effort || targets_.contains(due.layer)) return;
   auto computation = std::make_shared<Computation>();
   computation->effort = due.effort;
-  computation->initial_hosts[due.layer] = GetHosts(due.layer);
-  StartComputation(std::move(computation),
-                   [config = state_.config, due, statistics = std::move(statistics),
-                    constraints = MakeSearchConstraints(),
-                    seed = random_.DrawBits()](const MachineGraph& graph, Computation& result) {
-                     result.proposal =
-                         ProposeHosts(config, graph, result.initial_hosts.at(due.layer), statistics,
-                                      constraints, due.effort, seed, result.stop.get_token());
-                   });
+  computation->layer = due.layer;
+  computation->initial_hosts = GetHosts(due.layer);
+  StartComputation(
+      std::move(computation), [config = state_.config, due, statistics = std::move(statistics),
+                               constraints = MakeSearchConstraints(), seed = random_.DrawBits()](
+                                  const MachineGraph& graph, Computation& result) {
+        result.proposal = ProposeHosts(config, graph, result.initial_hosts, statistics, constraints,
+                                       due.effort, seed, result.stop.get_token());
+      });
 }
 
 void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
@@ -440,14 +438,12 @@ void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
 }
 
 void Rebalancer::FinishRepair(Computation& computation) {
-  int move_count = 0;
-  for (auto& [layer, hosts] : computation.repaired_hosts) {
-    const HostLists& initial_hosts = computation.initial_hosts.at(layer);
-    if (hosts == initial_hosts || GetHosts(layer) != initial_hosts) continue;
-    move_count += CountMoves(initial_hosts, hosts);
-    targets_[layer] = std::move(hosts);
+  if (computation.placement_version != state_.registry.placements.GetCurrent().version) {
+    needs_repair_ = true;
+    return;
   }
-  if (move_count > 0) {
+  for (auto& [layer, hosts] : computation.repaired_hosts) targets_[layer] = std::move(hosts);
+  if (const int move_count = computation.repair_move_count; move_count > 0) {
     environment_.Log(
         LogLevel::kInfo,
         fmt::format("rebalancing: {} new replicas replace unavailable ones", move_count));
@@ -455,7 +451,8 @@ void Rebalancer::FinishRepair(Computation& computation) {
 }
 
 void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
-  const auto& [layer, hosts] = *computation.initial_hosts.begin();
+  const int layer = computation.layer;
+  const HostLists& hosts = computation.initial_hosts;
   // An operator may have applied another placement meanwhile.
   if (GetHosts(layer) != hosts) return;
   if (!layers_[layer].FinishSearch(effort, hosts, computation.proposal)) return;
@@ -465,7 +462,7 @@ void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
       fmt::format("rebalancing: {} moves in layer {}, for a predicted {:.0f}% fewer bytes on "
                   "the busiest link",
                   proposal.move_count, layer, 100 * proposal.GetGain()));
-  targets_[layer] = std::move(proposal.hosts);
+  targets_[layer] = PackedHosts(proposal.hosts);
 }
 
 void Rebalancer::RequestNextChange(Time now) {
@@ -482,8 +479,8 @@ void Rebalancer::RequestNextChange(Time now) {
   for (auto entry = targets_.begin(); entry != targets_.end();) {
     const int layer = entry->first;
     const HostLists hosts = GetHosts(layer);
-    HostLists next =
-        PlanNextChange(hosts, entry->second, constraints.slot_limits, constraints.redundancy);
+    HostLists next = PlanNextChange(hosts, entry->second.Unpack(), constraints.slot_limits,
+                                    constraints.redundancy);
     // A host that has failed since the search must not become an expert's only one.
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];

@@ -9,6 +9,7 @@
 #include "base/log_level.h"
 #include "control/rebalancer/demand_collector.h"
 #include "control/rebalancer/layer_schedule.h"
+#include "control/rebalancer/packed_hosts.h"
 
 namespace hulmesh {
 
@@ -30,12 +31,9 @@ class RebalancerEnvironment {
 // requester of placements, and has no state that a new root would miss.
 class Rebalancer {
  public:
-  // Of all layers in one repair. Each takes about 200 bytes while it is planned.
-  static constexpr int kMaxRepairedExpertCount = 1 << 20;
-
   // The references must outlive the rebalancer, and `collector` must call no handler after that.
-  Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerEnvironment& environment,
-             int max_repaired_expert_count = kMaxRepairedExpertCount);
+  Rebalancer(const ClusterState& state, DemandSource& collector,
+             RebalancerEnvironment& environment);
   Rebalancer(const Rebalancer&) = delete;
   Rebalancer& operator=(const Rebalancer&) = delete;
   ~Rebalancer();
@@ -50,9 +48,12 @@ class Rebalancer {
   // Owned by the background task too, so that it can outlive the rebalancer.
   struct Computation {
     std::stop_source stop;
-    std::optional<SearchEffort> effort;      // Empty for the replacement of lost hosts.
-    std::map<int, HostLists> initial_hosts;  // Of one layer for a search.
-    std::map<int, HostLists> repaired_hosts;
+    std::optional<SearchEffort> effort;  // Empty for the replacement of lost hosts.
+    int layer = 0;                       // These two are a search's.
+    HostLists initial_hosts;
+    PlacementVersion placement_version = 0;  // These three are a repair's.
+    std::map<int, PackedHosts> repaired_hosts;
+    int repair_move_count = 0;
     std::optional<LayerProposal> proposal;
     std::exception_ptr error;
     std::atomic<bool> is_done = false;
@@ -106,7 +107,6 @@ class Rebalancer {
   const ClusterState& state_;
   DemandSource& collector_;
   RebalancerEnvironment& environment_;
-  const int max_repaired_expert_count_;
   int slot_count_ = state_.config.rebalance_slot_count;  // As of the latest Poll.
   SplitMix random_;
   std::vector<LayerSchedule> layers_;
@@ -121,14 +121,12 @@ class Rebalancer {
   MachineSet slow_hosts_;
   PlacementVersion placement_version_ = 0;
   bool needs_repair_ = false;
-  int first_repair_layer_ = 0;  // Where ListDeficientLayers starts.
-  int next_repair_layer_ = 0;
   bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.
   bool is_collecting_ = false;
   bool has_new_counts_ = false;  // The latest collection was one of counts.
   std::optional<std::pair<DueSearch, DemandStatistics>> next_search_;
   std::shared_ptr<Computation> computation_;
-  std::map<int, HostLists> targets_;  // Per layer, until its changes are complete.
+  std::map<int, PackedHosts> targets_;  // Per layer, until its changes are complete.
   std::optional<std::uint64_t> request_id_;
   PlacementVersion polled_version_ = 0;
   std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.

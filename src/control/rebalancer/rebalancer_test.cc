@@ -129,21 +129,9 @@ TEST_F(RebalancerTest, RepairIsRepeatedAfterALackOfMemoryOrThreads) {
   }
 }
 
-TEST(RebalancerLimitTest, RepairsALargePlacementInSeveralChanges) {
-  const Topology torus = MakeTorus({2, 2, 1});
-  const ClusterConfig config{.topology = torus,
-                             .placement = MakeDefaultPlacement(torus, 8, 1),
-                             .expert_count = 8,
-                             .top_k = 1,
-                             .layer_count = 3,
-                             .rebalance_slot_count = 8};
-  RebalancerDriver driver(config, /*max_repaired_expert_count=*/16);
-  driver.GetState().view.members.Erase(3);
-  for (int step = 0; step < 2; ++step) {
-    EXPECT_TRUE(driver.GetPlacement().GetAllHosts().Contains(3));
-    driver.RunStep({.top_k = 1, .expert_ids = std::vector<std::vector<ExpertId>>(4)});
-  }
-  EXPECT_FALSE(driver.GetPlacement().GetAllHosts().Contains(3));
+TEST(PackedHostsTest, KeepsEmptyAndReplicatedLists) {
+  const HostLists hosts{{}, {0, 7}, {3}, {}};
+  EXPECT_EQ(PackedHosts(hosts).Unpack(), hosts);
 }
 
 TEST_F(RebalancerTest, UsesMachinesAgainWhenTheyReturn) {

@@ -13,9 +13,7 @@ namespace hulmesh {
 class RebalancerDriver final : private DemandSource, private RebalancerEnvironment {
  public:
   // `config` must outlive the driver.
-  explicit RebalancerDriver(const ClusterConfig& config,
-                            int max_repaired_expert_count = Rebalancer::kMaxRepairedExpertCount)
-      : state_(config, 0, 1), rebalancer_(state_, *this, *this, max_repaired_expert_count) {
+  explicit RebalancerDriver(const ClusterConfig& config) : state_(config, 0, 1) {
     state_.is_member = true;
     state_.record.root = 0;
     state_.view.members = MachineSet::MakeFull(config.GetMachineCount());
@@ -108,7 +106,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
 
   ClusterState state_;
   std::deque<DemandRecorder> recorders_;
-  Rebalancer rebalancer_;
+  Rebalancer rebalancer_{state_, *this, *this};
   std::function<void()> reply_;
   std::string load_error_;
   std::exception_ptr background_error_;
