@@ -289,6 +289,8 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
         return !call->description.rejection.empty() || call->error ||
                call->follows_unresolved_outcome;
       });
+    case FailureCode::kOutdatedIteration:
+      return false;  // No simulated caller runs iterations.
     case FailureCode::kMismatch:
       return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
         return std::ranges::any_of(calls, [&](const SimulatedCallPointer& other) {
