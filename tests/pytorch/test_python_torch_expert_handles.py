@@ -150,6 +150,15 @@ def test_errors_name_the_upgrade_step(model):
     assert torch.equal(compute_device_logits(model), expected)
 
 
+def test_write_may_read_another_view_of_its_parameter(model):  # CN703
+    parameter = model.get_parameter(EXPERT_NAME)
+    original = parameter.detach().clone()
+    with model.expert_parallelism.update_experts():
+        parameter.data.add_(parameter.data, alpha=-0.5)
+        torch.mul(parameter.data, 4, out=parameter.data)
+    assert torch.equal(parameter, 2 * original)
+
+
 def test_factory_methods_return_tensors_with_values(model):  # CN400
     parameter = model.get_parameter(EXPERT_NAME)
     for tensor in (parameter.new_tensor([2]), parameter.new([2]), parameter.new_full([1], 2)):

@@ -5,7 +5,8 @@ import os
 
 import pytest
 
-from torch_support import torch
+import hulmesh
+from torch_support import run_thread_ranks, torch
 from transformers_support import (
     assert_logits_are_close,
     compute_logits,
@@ -97,6 +98,23 @@ def test_exception_during_the_commit_deletes_no_committed_file(tmp_path, monkeyp
         version = run_model_ranks(cluster, check_rank, version_directory=tmp_path)[0]
     logits = run_launch(tmp_path, [], version=version)[1]
     assert_logits_are_close(torch.tensor(logits), compute_logits(create_scaled_model(-2)))
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+def test_update_fails_unless_all_processes_share_the_directory(tmp_path, has_directory):  # CN704
+    def run_rank(rank, comm):
+        path = tmp_path / str(rank) if rank == 0 or has_directory else None
+        model = parallelize_rank(models[rank], cluster, rank, version_directory=path)
+        with model.expert_parallelism as parallelism:
+            version = parallelism.get_version()
+            with pytest.raises(hulmesh.Error, match="lacks the updated"):
+                scale_experts(model, -2)
+            assert parallelism.get_version() == version
+
+    models = create_models(2)
+    with start_model_cluster() as cluster:
+        run_thread_ranks(2, run_rank)
+    assert not list(tmp_path.glob("*/*"))
 
 
 def test_entries_of_a_new_version_directory_are_synced(tmp_path, monkeypatch):  # CN702

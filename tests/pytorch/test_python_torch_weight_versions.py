@@ -329,6 +329,20 @@ def test_passes_within_an_update_have_the_old_version(scaled_logits, lockstep):
         assert cluster.get_status()["failed_step_count"] == 0
 
 
+def test_failed_step_of_another_client_fails_the_lockstep_pass_of_the_peers():  # JB528
+    def raise_failure(*arguments):
+        raise hulmesh.StepFailed("a step of another client", 0, hulmesh.FailureReason.REJECTED)
+
+    def check_rank(rank, model, barrier):
+        if rank == 1:
+            model.model.layers[1].register_forward_pre_hook(raise_failure)
+        with pytest.raises(hulmesh.StepFailed, match="another client"):
+            compute_logits(model)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
+
+
 def test_pass_that_spans_the_update_of_another_thread_raises():
     def check_rank(rank, model, barrier):
         def update_model(*arguments):

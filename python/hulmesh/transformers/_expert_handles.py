@@ -152,13 +152,15 @@ class ExpertHandle(torch.Tensor):
         # Other schemas omit writes too, as that of `batch_norm` does, so a reader gets a copy.
         is_reader = function.is_view or function in _COPY_OPERATORS
         copied_ids = set() if is_reader else views.keys() - written_ids
+        # A written view may overlap with one that is only read.
+        originals = {id_: views[id_].clone() if written_ids else views[id_] for id_ in copied_ids}
         operands = views | {id_: views[id_].clone() for id_ in copied_ids}
         arguments, options = tree_map_only(
             cls, lambda each: operands[id(each)], (arguments, options)
         )
         outputs = function(*arguments, **options)
         for id_ in copied_ids:
-            if not has_equal_bits(views[id_], operands[id_]):
+            if not has_equal_bits(originals[id_], operands[id_]):
                 raise InvalidArgument(f"{function} writes to {handles[id_]._source}; clone() it")
 
         def wrap_alias(output: Any) -> Any:

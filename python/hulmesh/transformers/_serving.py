@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
-from hulmesh._iterations import Iteration
+from hulmesh._iterations import Iteration, is_known_to_peers
 from hulmesh.client import Client
 from hulmesh.errors import (
     Error,
@@ -102,7 +102,7 @@ class ServingState:
     def abort_pass(self, error: BaseException | None) -> None:
         """Fails the same lockstep pass on the other processes."""
         is_awaited, self._awaits_group_step = self._awaits_group_step, False
-        if is_awaited and not isinstance(error, StepFailed):
+        if is_awaited and not is_known_to_peers(self.group, error):
             self.group.reject_step(f"a pass of rank {self.group.ranks[0]} has raised {error!r}")
 
     def is_updating(self) -> bool:

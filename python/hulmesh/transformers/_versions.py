@@ -177,7 +177,13 @@ class VersionDirectory:
         self._write_file(_format_file_name(digest, step), safetensors.torch.save(weights))
 
     def write_manifest(self, version: Version) -> None:
-        """Also makes the names of this process's earlier files durable."""
+        """Follows all processes' `write_expert`. Also makes the names of those files durable."""
+        for key, step in version.expert_steps.items():
+            if step == version.step and not (self._path / version.get_file_name(key)).exists():
+                raise InvalidArgument(
+                    f"version_directory={self._path} lacks the updated {format_key(key)}; pass the "
+                    "same shared directory to parallelize in all processes"
+                )
         self._write_file(version.get_file_name(), version.encode_manifest())
         _sync_directory(self._path)
 
