@@ -8,6 +8,10 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Jobs, commit and membership
 
+- [Ids of launches, models and batches](launch-and-batch-identity.md)
+- [Recording iterations](iteration-records.md)
+- [One state for a worker](worker-state.md)
+- [Failures of jobs that store nothing](non-durable-failures.md)
 - [Jobs, and how calls pair](jobs-and-pairing.md)
 - [Resending only the lost attempts](local-repair.md)
 - [Hedging overdue tokens and backups](hedging.md)
@@ -49,6 +53,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Data plane
 
+- [Bounding every queue](memory-bounds.md)
 - [A boundary between the data plane and the control plane](data-plane-boundary.md)
 - [A plane for each thread](data-threads.md)
 - [The client's path with several threads](client-path.md)
@@ -80,6 +85,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Storage
 
+- [Copies that follow their holder's disk](backup-flow-control.md)
+- [Evidence for retention and for a safe stop](retention-evidence.md)
 - [One synced log a machine](result-log.md)
 - [Backups on the data threads](backups-on-data-threads.md)
 - [The disk's bandwidth in large steps](disk-bandwidth.md)
@@ -90,6 +97,9 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Clients
 
+- [Which models `parallelize` accepts](model-acceptance.md)
+- [Saving and gradients of several processes](saving-and-gradients-of-several-processes.md)
+- [Calls of a vLLM worker](vllm-worker-calls.md)
 - [The client's state machine](client-state-machine.md)
 - [The client's threads and memory](client-threads-and-memory.md)
 - [Experts hosted by a client](client-experts.md)
