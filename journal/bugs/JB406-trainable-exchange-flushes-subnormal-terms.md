@@ -14,7 +14,7 @@ PyTorch multiplied the terms in the floating-point mode of its threads.
 
 ## Fix
 
-Flushing can only yield a zero or a NaN, so those terms are recomputed from the operands' bits in float64. Switching the mode would not reach PyTorch's other threads.
+Flushing can only yield a zero or a NaN, so those terms are recomputed from the operands' bits in float64. Switching the mode would not reach PyTorch's other threads. The first version broke `torch.jit.trace` around an autograd function, since the tracer fails on a view of the terms' bits; it is now suspended for that view.
 
 ## Cost
 

@@ -95,6 +95,17 @@ def resolve_tensor(tensor: Array, name: str) -> Array:
     )
 
 
+def _view_tensor_bits(tensor: Array, dtype: Any) -> NDArray[Any]:
+    """Suspends `torch.jit.trace`, which fails on a view with another dtype."""
+    native = sys.modules["torch"]._C
+    state = native._get_tracing_state()
+    native._set_tracing_state(None)
+    try:
+        return tensor.view(dtype).numpy()
+    finally:
+        native._set_tracing_state(state)
+
+
 def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
     """Returns `value` without a copy. BF16 becomes uint16 bits and FP8 e4m3fn uint8 bits."""
     if is_tensor(value):
@@ -103,9 +114,9 @@ def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
         reject_tangent(value := resolve_tensor(value, name))
         tensor = resolve_tensor(value.detach(), name)  # A torch.func transform wraps the result.
         if tensor.dtype == torch.bfloat16:
-            return tensor.view(torch.int16).numpy().view(np.uint16)
+            return _view_tensor_bits(tensor, torch.int16).view(np.uint16)
         if tensor.dtype == torch.float8_e4m3fn:
-            return tensor.view(torch.uint8).numpy()
+            return _view_tensor_bits(tensor, torch.uint8)
         try:
             return tensor.numpy()
         except TypeError:

@@ -105,7 +105,7 @@ def test_processes_average_clip_and_skip_steps_as_the_plain_model_does():
 
 
 def check_wrappers(rank):
-    from torch.distributed.fsdp import FullyShardedDataParallel
+    from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
     model = parallelize_model(group=torch.distributed.new_subgroups(1)[0])
     with model.expert_parallelism:  # CN531
@@ -127,6 +127,16 @@ def check_wrappers(rank):
         parallelism._gradients.averages = None
         with pytest.raises(hulmesh.InvalidArgument, match="are sums"), run_next_iteration(model):
             run_training_pass(wrapper, rank)
+
+    model, plain = parallelize_model(), compute_mean_gradients()
+    with model.expert_parallelism as parallelism:  # CN720
+        parallelism.begin_training(average_gradients=True)
+        mesh = torch.distributed.init_device_mesh("cpu", (2,))
+        fully_shard(model, mesh=mesh, ignored_params=set(list_expert_parameters(model)))
+        run_backward(model, rank)
+        expected = clip_grad_norm_(plain.parameters(), 0.1)
+        assert clip_grad_norm_(model.parameters(), 0.1) == pytest.approx(expected, rel=0.01)
+        assert_expert_gradients_are_plain(model, plain)
 
 
 def test_wrappers_raise_where_the_processes_would_diverge():
