@@ -171,7 +171,8 @@ def test_other_hosts_serve_while_one_has_a_fenced_address(named_hosts, name):
 def test_larger_side_serves_when_only_a_fenced_host_links_it_to_the_root(
     create_hosts, hulmesh_path, tmp_path
 ):
-    hosts = create_hosts("--replicas=8", torus="1x1x8", a="z=0-1", b="z=2", c="z=3-7 etcd")
+    flags = ("--replicas=8", "--copies=1")  # The larger side is one host.
+    hosts = create_hosts(*flags, torus="1x1x8", a="z=0-1", b="z=2", c="z=3-7 etcd")
     start_with_names(hosts, hulmesh_path, tmp_path)
     with restore_first_address(hosts, "b"):
         wait_until(lambda: hosts.get_status("c").get("member_count") == 7)
