@@ -46,6 +46,7 @@ the first continues at the peers' next dispatch and the second at the one after 
 | After an error, no dispatch until the caller names its layer | Chosen. Programs that catch no error are unchanged; the others get an error that names the remedy, never a wrong sum. |
 
 The first version recorded every exception, and so broke gradient checkpointing, which ends a recomputation by raising through the buffer's call. It also allowed 63 dispatches after an index, fewer than the recomputation of a large model makes.
+And a rank that only rejected its steps never saw a `JOIN`, also if it waited for their outcomes, so it now takes an empty step in place of each dispatch.
 
 ## One cluster for each dispatch
 

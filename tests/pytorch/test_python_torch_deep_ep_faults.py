@@ -57,7 +57,8 @@ def run_layer(buffer, layer):
     return buffer.combine(rows * layer, handle)[0][0, 0].item()
 
 
-def test_ranks_that_restart_after_a_join_pair_the_same_layers():
+@pytest.mark.parametrize("has_indexes", [False, True])
+def test_ranks_that_restart_after_a_join_pair_the_same_layers(has_indexes):
     def check_rank(rank, buffer):
         assert run_layer(buffer, 1) == 3
         buffer.group.Barrier()
@@ -65,8 +66,10 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
             cluster.inject_fault("kill", machine=2)
         buffer.group.Barrier()
         for layer in range(2, 5) if rank != 2 else ():
-            buffer.begin_layer(layer)
-            with pytest.raises(hulmesh.TokensRefused):
+            if has_indexes:
+                buffer.begin_layer(layer)
+            is_refused = has_indexes or layer == 2
+            with pytest.raises(hulmesh.TokensRefused if is_refused else hulmesh.InvalidArgument):
                 run_layer(buffer, layer)
         buffer.group.Barrier()
         if rank == 2:
@@ -76,7 +79,8 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
         sums = None  # Since the latest join.
         indexes = itertools.count(2 if rank == 2 else 5)
         while sums is None or len(sums) < 6:
-            buffer.begin_layer(next(indexes))
+            if has_indexes:
+                buffer.begin_layer(next(indexes))
             try:
                 value = run_layer(buffer, len(sums or ()) + 1)
             except hulmesh.Error as error:

@@ -144,9 +144,13 @@ class BufferSteps:
         # A rank may omit a repetition, such as that of a backward pass, so it is not counted.
         is_new = route.row_keys is None
         label = self._count_dispatch() if is_new else self._make_label(route)
-        client = None
         try:
             self.position.check_dispatch()
+        except InvalidArgument:
+            self._replace_dispatch()
+            raise
+        client = None
+        try:
             values = x[0] if isinstance(x, tuple | list) else x
             shape = Shape(route.expert_count, route.topk_idx.shape[-1], values.shape[-1])
             has_tokens = len(values) > 0 or route.topk_idx.numel() > 0
@@ -270,6 +274,22 @@ class BufferSteps:
             number = self.position.get_step_number()
             client = client or self._clusters.select_client(number, None, False)
             client.reject_step(f"rank {self.ranks.rank}: {error}", label=label)
+
+    def _replace_dispatch(self) -> None:
+        """Takes an empty step, which fails the other ranks' dispatch. Unlike a rejected step, it
+        raises a join, after which this rank may dispatch again."""
+        assert self._clusters is not None
+        self._discard_steps(self._step_count)
+        try:
+            try:
+                client = self._clusters.select_client(self.position.get_step_number(), None, False)
+            except StepFailed as failure:
+                self._handle_failure(None, failure)
+                raise
+            self._take_labeled_step(client, client.exchange, {}, self.position.label)
+        except Error as error:
+            if isinstance(error, StepFailed) and error.reason == FailureReason.JOIN:
+                raise error from None
 
     def _make_label(self, route: Route) -> int:
         self._step_count += 1
