@@ -28,8 +28,9 @@ So such a pass raises until the program passes `average_gradients`. `Trainer` ow
 | Reduce in a step of the cluster | It follows the iteration's commit, so a fault could fail it for some processes only, between the commit and the optimizer step |
 | **Reduce through `torch.distributed`** | Chosen. The shared gradients travel that way at the same point |
 
-- Every call takes part, whatever its parameters. A process without experts, or whose experts got no tokens, cannot tell from its own arguments whether the others' calls include experts.
-- An infinite `max_norm` stays local outside `Trainer`, since programs measure the local norm that way before they reduce it themselves.
+- A call takes part if it has a parameter of the model, or none at all. The first version made every call take part, which blocked the clipping of an unrelated module in one process (CN591).
+  A process without trainable experts cannot tell whether the others add theirs to a list of other parameters, and raises.
+- An infinite `max_norm` stays local except in `Trainer`'s own measurement (CN590), since programs measure the local norm that way before they reduce it themselves.
   The first version then raised in such a call, because PyTorch passes the local norm on to `clip_grads_with_norm_`.
 - PyTorch has no hook for either function, and programs bind `clip_grad_norm_` by name before training begins. So the callee within its decorator is replaced. That happens at the first pass that trains experts with peers.
   Code that computes a norm and multiplies the gradients by itself is not seen.

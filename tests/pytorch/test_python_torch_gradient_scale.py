@@ -92,12 +92,25 @@ def check_loss_scaling(rank, model):  # CN534
             assert torch.equal(model.lm_head.weight, original) == has_overflow
 
 
+def check_unrelated_module(rank, model):  # CN591
+    probe, scaler = torch.nn.Linear(4, 1, bias=False), torch.amp.GradScaler("cpu")
+    if rank == 0:
+        scaler.scale(probe(torch.ones(4)).sum()).backward()
+        scaler.unscale_(torch.optim.SGD(probe.parameters()))
+        assert clip_grad_norm_(probe.parameters(), 1) == 2
+    assert_processes_agree(torch.ones(8))
+    model.requires_grad_(False)
+    with pytest.raises(hulmesh.InvalidArgument, match="trains no expert"):
+        clip_grad_norm_(probe.parameters(), 1)
+
+
 def check_gradients(rank):
     model, plain = parallelize_model(), compute_mean_gradients()
     with model.expert_parallelism:
         check_averaging(rank, model, plain)
         check_clipping(rank, model, plain)
         check_loss_scaling(rank, model)
+        check_unrelated_module(rank, model)
 
 
 def test_processes_average_clip_and_skip_steps_as_the_plain_model_does():
@@ -134,7 +147,7 @@ def check_wrappers(rank):
         mesh = torch.distributed.init_device_mesh("cpu", (2,))
         fully_shard(model, mesh=mesh, ignored_params=set(list_expert_parameters(model)))
         run_backward(model, rank)
-        expected = clip_grad_norm_(plain.parameters(), 0.1)
+        expected = clip_grad_norm_(plain.parameters(), 0.1).item()
         assert clip_grad_norm_(model.parameters(), 0.1) == pytest.approx(expected, rel=0.01)
         assert_expert_gradients_are_plain(model, plain)
 
@@ -155,6 +168,9 @@ def check_trainer(rank, output_directory):
         def on_pre_optimizer_step(self, *arguments, **options):
             assert_processes_agree(model.lm_head.weight.grad)
             assert_expert_gradients_are_plain(model, plain)
+            experts = list_expert_parameters(model)  # CN590
+            gradients = [each.grad for each in experts if each.grad is not None]
+            assert clip_grad_norm_(experts, torch.inf) == torch.nn.utils.get_total_norm(gradients)
             torch.save(model.state_dict(), output_directory / f"rank-{rank}.pt")
 
     arguments = transformers.TrainingArguments(

@@ -61,9 +61,12 @@ class SharedDecisions:
         ids = set(map(id, parameters))
         return any(each.requires_grad and id(each) in ids for each in self.list_experts())
 
+    def has_parameter(self, parameters: list[Any]) -> bool:
+        return not set(map(id, parameters)).isdisjoint(map(id, self._model.parameters()))
+
     def has_shared_parameter(self, parameters: list[Any]) -> bool:
-        ids = set(map(id, parameters)).difference(map(id, self.list_experts()))
-        return not ids.isdisjoint(map(id, self._model.parameters()))
+        expert_ids = set(map(id, self.list_experts()))
+        return self.has_parameter([each for each in parameters if id(each) not in expert_ids])
 
     def gather_values(self, purpose: _Purpose, value: float, parameters: list[Any]) -> list[float]:
         """Returns each process's `value`, which it has computed from `parameters`."""
@@ -84,6 +87,19 @@ class SharedDecisions:
                 "and GradScaler, and clip_grad_norm_ takes all of a process's experts or none"
             )
         return values
+
+
+def _find_models(parameters: list[Any]) -> list[SharedDecisions]:
+    """Returns the models whose processes all make a call with `parameters`. An empty list stands
+    for the experts of a process that has none."""
+    models = [each for each in list(_enabled) if not parameters or each.has_parameter(parameters)]
+    if not models and not all(each.has_experts(each.list_experts()) for each in list(_enabled)):
+        raise InvalidArgument(
+            "this process trains no expert, so it cannot tell whether the others add theirs to "
+            "these parameters; include a parameter of the parallelized model in all processes, "
+            "or use torch.nn.utils.clip_grads_with_norm_ for an unrelated module"
+        )
+    return models
 
 
 def _list_parameters(parameters: Any) -> list[Any]:
@@ -117,13 +133,15 @@ def _clip_by_total_norm(
 ) -> Any:
     """Replaces `clip_grad_norm_`. With an infinite `max_norm`, a program only measures."""
     max_norm, norm_type = float(max_norm), float(norm_type)
-    if math.isinf(max_norm) and not is_called_by_trainer():
+    parameters = _list_parameters(parameters)
+    is_local = math.isinf(max_norm) and not is_called_by_trainer("_get_grad_norm")
+    if is_local or not (models := _find_models(parameters)):
         return clip_locally(parameters, max_norm, norm_type, error_if_nonfinite, foreach)
     if norm_type <= 0:
         raise InvalidArgument(f"norm_type={norm_type} must be positive while experts are trained")
-    parameters, norms = _list_parameters(parameters), []
+    norms: list[float] = []
     shared = {id(each): each for each in parameters}
-    for decisions in list(_enabled):
+    for decisions in models:
         experts = [each for each in decisions.list_experts() if each.grad is not None]
         selected = [shared.pop(id(each)) for each in experts if id(each) in shared]
         is_partial = 0 < len(selected) < len(experts)
@@ -164,10 +182,13 @@ def _unscale_gradients(
     unscale_locally: Callable[..., Any], scaler: Any, optimizer: Any, *arguments: Any
 ) -> Any:
     """Replaces the method of GradScaler that returns a flag of overflow for each device."""
-    flags = unscale_locally(scaler, optimizer, *arguments)
-    overflow = float(any(each.item() for each in flags.values()))
     parameters = [each for group in optimizer.param_groups for each in group["params"]]
-    for decisions in list(_enabled):
+    models = _find_models(parameters)
+    flags = unscale_locally(scaler, optimizer, *arguments)
+    if not models:
+        return flags
+    overflow = float(any(each.item() for each in flags.values()))
+    for decisions in models:
         overflow = max(decisions.gather_values(_Purpose.OVERFLOW, overflow, parameters))
     flags = flags or {scaler._scale.device: torch.zeros_like(scaler._scale)}
     return {device: each.fill_(overflow) for device, each in flags.items()}
