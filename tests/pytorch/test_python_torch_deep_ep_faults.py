@@ -320,9 +320,11 @@ def test_reordered_dispatches_with_handles_mix_no_rows():
         for value in (1, 2):
             rows, _, handles[value] = dispatch_rows(buffer, make_rows(value))
             buffer.combine(rows, handles[value])
-        for value in (1, 2) if rank == 0 else (2, 1):
-            with pytest.raises((hulmesh.StepFailed, hulmesh.InvalidArgument)):
-                buffer.dispatch(make_rows(value), handles[value])
+        first, second = (1, 2) if rank == 0 else (2, 1)
+        with pytest.raises(hulmesh.StepFailed, match="do not restart|begin_layer"):
+            buffer.dispatch(make_rows(first), handles[first])
+        with pytest.raises(hulmesh.InvalidArgument, match="begin_layer"):
+            buffer.dispatch(make_rows(second), handles[second])
         buffer.begin_layer(3)
         assert run_layer(buffer, 3) == 6
 
