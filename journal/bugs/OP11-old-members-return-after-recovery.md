@@ -25,7 +25,7 @@ Such data is now skipped, since the quorum that removed the member has its outco
 
 ## What remains
 
-From reading, and not run:
+Only the `ResultExpired` was reproduced; the rest is from reading.
 
 - Until the import, `get_outcome` raises `ResultExpired` for those steps. A holder on another host that starts in that time drops a copy whose step number it had not synced.
 - If both old members were killed within 0.1 s of their last transaction, neither has stored that it was committed, and the isolated run discards it.
@@ -38,3 +38,5 @@ A copy of the old data, and a start of etcd on it, once for each old member.
 ## Test
 
 `test_outcomes_of_old_members_are_copied_before_their_data_may_be_deleted` in `tests/etcd/test_recovery_branches.py`. The earlier expected failure deleted both disks itself, so it showed [U1](U1-recovery-lacks-missed-entries.md), and moved there.
+
+`test_outcome_of_the_old_members_has_not_expired_before_its_import` in `tests/etcd/test_open_etcd_bugs.py` is an expected failure for the `ResultExpired` that remains.

@@ -28,3 +28,5 @@ Step numbers after a recovery are eight times as large, and stay below 2^53 for 
 ## Test
 
 `LogWriterTest.RecoveriesFromDifferentMembersShareNoStepOrJobNumber`, `test_third_recovery_reuses_no_step_number` in `tests/etcd/test_recovery_branches.py`, and `test_member_that_missed_a_recovery_reuses_no_step_number` in `tests/etcd/test_etcd_recovery.py`.
+
+`LogWriterTest.RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber` is an expected failure for what remains.

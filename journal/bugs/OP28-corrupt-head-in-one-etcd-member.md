@@ -31,3 +31,5 @@ A member with a wrong checksum there has no vote, whatever the majority says. A 
 ## Test
 
 `test_root_takes_over_while_the_third_member_is_down`, `test_two_members_with_the_same_corrupt_key_do_not_outvote_the_third` and `test_recovery_passes_no_corrupt_key_to_the_new_members` in `tests/etcd/test_etcd_corruption.py`, and `ReadQuorumTest`.
+
+`tests/etcd/test_open_etcd_bugs.py` has an expected failure for each case that remains. Only `--runxfail` runs that of the corrupt number, which pauses the scans.

@@ -27,3 +27,5 @@ Up to 1 s at the first start of a host with a member, if a host of the file is s
 ## Test
 
 `test_creation_finds_members_that_have_moved_to_unmarked_hosts` in `tests/etcd/test_etcd_moves.py`.
+
+`test_creation_starts_no_second_etcd_while_the_moved_members_are_down` in `tests/etcd/test_open_etcd_bugs.py` is an expected failure for what remains.

@@ -1,6 +1,7 @@
 #include "control/commit/log_writer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/commit/checkpoint_checks.h"
 #include "control/commit/log_reader.h"
@@ -156,6 +157,26 @@ TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoStepOrJobNumber) {
         EXPECT_GE(numbers[index] - numbers[index - 1], kMinDistance);
     }
   }
+}
+
+// An expected failure (OP150): only the clock's offset separates them, and it has a period.
+TEST_F(LogWriterTest, RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber) {
+  constexpr UnixMilliseconds kNow = 1'800'000'000'000;
+  constexpr UnixMilliseconds kOffsetPeriod = 1'953'125'000;  // 22.6 days.
+  const auto recover = [](KeyValueStore& store, UnixMilliseconds now) {
+    const Process reader(store, 3);
+    const LogRecovery recovery =
+        PlanLogRecovery(kLimits, reader.replica, reader.head, now, /*member=*/0);
+    for (const EtcdRequest& request : recovery.requests) store.ApplyRequest(request);
+    return recovery.next_step;
+  };
+  ASSERT_TRUE(root_.WriteEpoch());
+  // These put the numbers ahead of the clock.
+  for (int count = 0; count < 3; ++count) recover(store_, kNow);
+  KeyValueStore other_disk = store_;
+  const StepId first_step = recover(store_, kNow);
+  const StepId second_step = recover(other_disk, kNow + kOffsetPeriod);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_step, second_step), "second_step");
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+# OP428: `down --if-safe` always refuses far from the root
+
+**Open.**
+
+## Found by
+
+A test on real processes in network namespaces.
+
+## Symptom
+
+At a round trip of 290 ms, a drained host six hops from the root "may have the only copy of some results", although none is stored.
+
+## Cause
+
+As read from the code: `PrepareStop` has a constant timeout, which leaves 1.5 s for the root's answer. Six hops need 1.74 s, so the node gives its local status, which has no result counts.
+
+## Test
+
+`test_drained_host_six_slow_hops_from_the_root_is_safe_to_stop` in `tests/network/test_open_network_bugs.py`, an expected failure. Only `--runxfail` runs it.
