@@ -321,7 +321,7 @@ def test_reordered_dispatches_with_handles_mix_no_rows():
             rows, _, handles[value] = dispatch_rows(buffer, make_rows(value))
             buffer.combine(rows, handles[value])
         first, second = (1, 2) if rank == 0 else (2, 1)
-        with pytest.raises(hulmesh.StepFailed, match=r"do not restart|begin_layer"):
+        with pytest.raises(hulmesh.StepFailed, match="do not restart"):
             buffer.dispatch(make_rows(first), handles[first])
         with pytest.raises(hulmesh.InvalidArgument, match="begin_layer"):
             buffer.dispatch(make_rows(second), handles[second])
