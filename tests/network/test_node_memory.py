@@ -3,6 +3,8 @@
 import itertools
 import re
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -122,6 +124,48 @@ def test_two_call_step_waits_for_the_memory_of_relays_at_a_slow_link():
         assert result.lost_ranks == []
         for rank in batches:
             np.testing.assert_array_equal(result[rank].output, x)
+
+
+def test_sums_that_wait_for_a_slow_worker_stop_no_other_job():
+    flags = {"experts": 6, "top_k": 2, "hidden": 4096, "expert_mode": "client", "fsync": False}
+    may_return = threading.Event()
+
+    def run_identity_expert(layer, expert, rows):
+        return rows
+
+    def run_slow_expert(layer, expert, rows):
+        may_return.wait()
+        return rows
+
+    with start_small_cluster(None, topology="mesh:6x1x1", data_threads=1, **flags) as cluster:
+
+        def connect(name, ranks, **options):
+            return cluster.connect(ranks, world=ranks, group_name=name, **options)
+
+        def make_batches(client, token_count, expert_ids):
+            x, topk_idx, weights = make_batch(client.settings, token_count)
+            topk_idx[:] = expert_ids
+            return dict.fromkeys(client.ranks, (x, topk_idx, weights))
+
+        with (
+            connect("fast_worker", [3, 4], expert_fn=run_identity_expert, model_id="v1"),
+            connect("slow_worker", [5], expert_fn=run_slow_expert, model_id="v1"),
+            connect("slow_job", [0, 1, 2], timeout=300) as slow_client,
+            connect("small_job", [2], timeout=60) as small_client,
+        ):
+            try:
+                slow_batches = make_batches(slow_client, 1500, [3, 5])
+                slow_step = slow_client.submit(slow_batches)
+                time.sleep(2)  # Machine 3 collects 35 MiB of sums.
+                limit_process_memory(list_node_processes(cluster)[3], 60)
+                time.sleep(1.5)  # Its measurement of the memory expires.
+                batches = make_batches(small_client, 200, [3, 4])
+                assert_results_equal(
+                    small_client.exchange(batches), batches, expert_fn=run_identity_expert
+                )
+            finally:
+                may_return.set()
+            assert_results_equal(slow_step.result(), slow_batches, expert_fn=run_identity_expert)
 
 
 def test_refused_step_kills_no_node_of_a_shared_control_group():

@@ -58,20 +58,23 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
       stream_(transport.OpenStream(tag)),
       traffic_(traffic),
       buffers_(buffers),
+      job_sums_(buffers.job_sums[JobId{tag.job}]),
       listener_(listener),
       total_open_token_count_(&total_open_token_count),
       counts_one_call_sums_(tag.is_two_call == 0 && tag.epoch == transport.GetEpoch()) {
   stream_.owner = this;
+  ++job_sums_.relay_count;
 }
 
 Relay::~Relay() {
   *total_open_token_count_ -= open_token_count_ + transit_token_count_;
   CountHeldSums(-held_sum_count_, -held_sum_bytes_);
+  if (--job_sums_.relay_count == 0) buffers_.job_sums.erase(JobId{GetTag().job});
   transport_.CloseStream(stream_);
 }
 
 void Relay::EndEpoch(std::size_t& total_open_token_count) {
-  if (std::exchange(counts_one_call_sums_, false)) buffers_.one_call_sum_count -= held_sum_count_;
+  if (std::exchange(counts_one_call_sums_, false)) job_sums_.one_call_count -= held_sum_count_;
   const std::size_t count = open_token_count_ + transit_token_count_;
   *std::exchange(total_open_token_count_, &total_open_token_count) -= count;
   total_open_token_count += count;
@@ -257,19 +260,22 @@ bool Relay::HasQueueSpace(Port port) {
          buffers_.queue_limit.HasSpace(transport_.GetStreamByteCount());
 }
 
-// The sums of a two-call step may wait for a caller that waits for another step, and those of an
-// earlier epoch for an answer that is lost. So each such relay, and all others together, can always
-// hold the sums of one token.
+// The sums of one job may wait long for a worker, so each job can also use an equal share of the
+// limit. Those of a two-call step may wait for a caller that waits for another step, and those of
+// an earlier epoch for an answer that is lost. So each such relay, and a job's others together, can
+// always hold the sums of one token.
 bool Relay::HasSumSpace() {
   return buffers_.sum_limit.HasSpace(buffers_.held_sum_bytes) ||
-         (counts_one_call_sums_ ? buffers_.one_call_sum_count : held_sum_count_) < config_.top_k;
+         buffers_.sum_limit.HasSpace(job_sums_.byte_count * buffers_.job_sums.size()) ||
+         (counts_one_call_sums_ ? job_sums_.one_call_count : held_sum_count_) < config_.top_k;
 }
 
 void Relay::CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count) {
   held_sum_count_ += count;
   held_sum_bytes_ += byte_count;
   buffers_.held_sum_bytes += byte_count;
-  if (counts_one_call_sums_) buffers_.one_call_sum_count += count;
+  job_sums_.byte_count += byte_count;
+  if (counts_one_call_sums_) job_sums_.one_call_count += count;
 }
 
 void Relay::ClearSums(Entry& entry) {

@@ -45,10 +45,16 @@ struct RelayBuffers {
   RelayBuffers(MemoryAdmission& memory, const Time& now, int sharing_count)
       : queue_limit(memory, now, sharing_count), sum_limit(memory, now, sharing_count) {}
 
+  struct JobSums {
+    std::size_t relay_count = 0;
+    std::ptrdiff_t byte_count = 0;
+    std::ptrdiff_t one_call_count = 0;  // In the current epoch.
+  };
+
   BufferLimit queue_limit;
   BufferLimit sum_limit;
   std::ptrdiff_t held_sum_bytes = 0;
-  std::ptrdiff_t one_call_sum_count = 0;  // Of those sums, in the current epoch.
+  std::unordered_map<JobId, JobSums> job_sums;  // Those sums, for each job that has a relay.
 };
 
 // No method may start a token.
@@ -161,6 +167,7 @@ class Relay {
   StepStream& stream_;
   StepTraffic& traffic_;
   RelayBuffers& buffers_;
+  RelayBuffers::JobSums& job_sums_;
   RelayListener& listener_;
   Slab<Entry> entries_;  // Indexed by handle.
   std::unordered_map<std::uint32_t, std::vector<UnavailableSlots>>
@@ -168,7 +175,7 @@ class Relay {
   std::size_t open_token_count_ = 0;     // With an entry.
   std::size_t transit_token_count_ = 0;  // Without one.
   std::size_t* total_open_token_count_;
-  bool counts_one_call_sums_;  // In `buffers_`.
+  bool counts_one_call_sums_;  // In `job_sums_`.
   std::ptrdiff_t held_sum_count_ = 0;
   std::ptrdiff_t held_sum_bytes_ = 0;
 };
