@@ -27,6 +27,7 @@ A copy that needs a new file holds its rows in memory, and counts as a backlog. 
 - A slow holder used to be found by its seal's wait for a sync. Behind a closed window no sync begins, so the seal now overtakes the waiting rows, and the holder reports the time of backlog since then. The whole time since the seal would blame the disk for a slow link.
 - A holder delays its sync by up to 250 ms for its other copies of the call. Once those could wait for a file, a stalled holder of many ranks was replaced after 450 ms instead of 200. It no longer waits for them.
 - A disk that stalled before its first file had neither a sync nor a backlog, and did not count as stalled. The allocation counts now.
+- Credit went to the oldest backup, so [a large step blocked other jobs](bugs/ST565-large-backup-blocks-small-job.md). The jobs take turns now.
 
 ## Results
 

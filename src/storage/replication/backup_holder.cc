@@ -11,7 +11,7 @@ namespace {
 // A rank that is later than this must not make the others look late.
 constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
 constexpr std::uint64_t kMinCreditBytes = kBackupWindowBytes / 8;
-// A refusal repeats the whole copy, so a backlog takes this much whatever the memory.
+// A backlog takes this much whatever the memory, so each repetition of rows makes progress.
 constexpr std::size_t kMinBacklogBytes = 1 << 20;
 constexpr Duration kBacklogReportInterval = kSlowSyncTime / 4;
 
@@ -47,7 +47,7 @@ void BackupHolder::EndEpoch() {
   for (auto& [call, copies] : copies_) {
     std::erase_if(copies, [](const PendingCopy& copy) { return !copy.number; });
     for (PendingCopy& copy : copies) {
-      copy.is_sealed = copy.is_in_epoch = false;
+      copy.is_sealed = copy.is_in_epoch = copy.has_discarded_rows = false;
       copy.awaited_seal.reset();
     }
   }
@@ -105,7 +105,7 @@ void BackupHolder::StoreRow(MachineId rank, const BackupRow& message) {
   Require<CorruptData>(copy->stored_row_count < copy->row_count,
                        "the backup of rank={} has more than row_count={} rows", rank,
                        copy->row_count);
-  if (!AdmitRows(*copy, message.id, message.row.bytes.size())) return;
+  if (!AdmitRows(*copy, message.row.bytes.size())) return;
   if (!store_.AppendRow(copy->number.value(), message.row)) return RefuseCopy(*copy, message.id);
   copy->AddToken(message.row.token_index);
   SealIfComplete(*copy, message.id);
@@ -122,7 +122,7 @@ void BackupHolder::HandleBlock(MachineId rank, const BackupBlock& message) {
     for (const StoredRow& row : rows) StoreRow(rank, {message.id, message.row_count, row});
     return;
   }
-  if (!AdmitRows(*copy, message.id, message.rows->GetRecords().size())) return;
+  if (!AdmitRows(*copy, message.rows->GetRecords().size())) return;
   if (!store_.AppendBlock(copy->number.value(), *message.rows))
     return RefuseCopy(*copy, message.id);
   for (const StoredRow& row : rows) copy->AddToken(row.token_index);
@@ -227,23 +227,33 @@ void BackupHolder::AddCredit(MachineId rank, std::uint64_t byte_count) {
 }
 
 // Each source may send a window without credit, and a holder can have any number of sources.
-bool BackupHolder::AdmitRows(PendingCopy& copy, const BackupId& id, std::size_t byte_count) {
+bool BackupHolder::AdmitRows(PendingCopy& copy, std::size_t byte_count) {
   if (!store_.IsBacklogged()) backlog_bytes_ = 0;
   if (copy.rank == peers_.GetMachine()) return true;
   if (backlog_bytes_ < kMinBacklogBytes || peers_.HasBacklogMemory(backlog_bytes_)) {
     backlog_bytes_ += byte_count;
     return true;
   }
-  DropRows(copy);
-  copy.is_refused = true;
-  peers_.SendBackupMessage(copy.rank, BackupReply{id, BackupStatus::kDiskStalled});
+  copy.has_discarded_rows = has_discarded_rows_ = has_due_credit_ = true;
   return false;
+}
+
+void BackupHolder::RequestDiscardedRows() {
+  for (auto& [call, copies] : copies_) {
+    for (PendingCopy& copy : copies) {
+      if (!std::exchange(copy.has_discarded_rows, false) || !copy.number) continue;
+      peers_.SendBackupMessage(
+          copy.rank,
+          BackupReply{{call, copy.attempt.value()}, BackupStatus::kAccepted, copy.token_bitmap});
+    }
+  }
 }
 
 void BackupHolder::SendDueCredits() {
   if (!has_due_credit_ || store_.IsBacklogged()) return;
   has_due_credit_ = false;
   backlog_bytes_ = 0;
+  if (std::exchange(has_discarded_rows_, false)) RequestDiscardedRows();
   for (auto& [rank, byte_count] : credits_) {
     if (byte_count >= kMinCreditBytes)
       peers_.SendBackupMessage(rank, BackupCredit{std::exchange(byte_count, 0)});

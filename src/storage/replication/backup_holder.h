@@ -53,8 +53,9 @@ class BackupHolder {
     Bytes token_bitmap;
     Duration initial_busy_time{};  // Of the disk.
     bool is_refused = false;
-    bool is_sealed = false;    // In this epoch.
-    bool is_in_epoch = false;  // Its source has used it in this epoch.
+    bool has_discarded_rows = false;  // Its source must send them again after the backlog.
+    bool is_sealed = false;           // In this epoch.
+    bool is_in_epoch = false;         // Its source has used it in this epoch.
     bool accepts_slow_disk = false;
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
     Duration seal_backlog_time{};      // CopyStore::GetBacklogTime when that seal arrived.
@@ -82,8 +83,9 @@ class BackupHolder {
   void StoreRow(MachineId rank, const BackupRow& message);
   void AddCredit(MachineId rank, std::uint64_t byte_count);
   void SendDueCredits();
-  // Refuses the copy, and returns false, if rows of `byte_count` would wait and fit no memory.
-  [[nodiscard]] bool AdmitRows(PendingCopy& copy, const BackupId& id, std::size_t byte_count);
+  void RequestDiscardedRows();
+  // Returns false if rows of `byte_count` would wait and fit no memory. They are requested again.
+  [[nodiscard]] bool AdmitRows(PendingCopy& copy, std::size_t byte_count);
   // Seals or refuses the copies that have awaited space.
   void ContinueAwaitingCopies(Time now);
   // Reports the seals that wait long for their rows because of the disk.
@@ -108,7 +110,8 @@ class BackupHolder {
   std::set<CallId> awaiting_calls_;             // Those with a copy that has awaited space.
   std::map<MachineId, std::uint64_t> credits_;  // That are not sent yet.
   bool has_due_credit_ = false;
-  std::size_t backlog_bytes_ = 0;  // Of the rows that have arrived during the present backlog.
+  bool has_discarded_rows_ = false;  // Of any copy. Implies `has_due_credit_`.
+  std::size_t backlog_bytes_ = 0;    // Of the rows that have arrived during the present backlog.
   Time backlog_report_time_ = kNever;
   // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
   // and one commit cover several calls of a pipelined job. Measurements:

@@ -23,6 +23,10 @@ constexpr int kSlowFactor = 2;
 constexpr int kCopyToProbeRatio = 32;
 // Writing this much costs a disk about as much as a sync does.
 constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
+// A full window can take seconds on a link, where the rows of another job may overtake it. So the
+// unconfirmed backups of each job may exceed it by this much, and all jobs by the second limit.
+constexpr std::uint64_t kMaxJobExcessBytes = 512 << 10;
+constexpr std::uint64_t kMaxExcessBytes = kBackupWindowBytes / 4;
 
 // Returns the limit for the probes of one backup: 2 after 0.2 s, 25 after 2 s, 4,096 after 32 s.
 int GetProbeBudget(Duration wait) {
@@ -167,16 +171,12 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
       reply.status == BackupStatus::kDiskStalled) {
     backup.holders.erase(holder);
     ReplaceRefusingHolder(backup, sender, reply);
-  } else if (reply.status == BackupStatus::kAccepted &&
-             holder->state == HolderState::kAwaitingInventory) {
-    holder->state = HolderState::kStreaming;
-    AnnounceBackup(backup, sender);
-    holder->token_bitmap.assign(reply.token_bitmap.begin(), reply.token_bitmap.end());
-    if (!DeferRows(*holder, {})) {
-      holder->unsent_rows.emplace();
-      SendUnsentRows(backup, *holder);
-    }
-    if (backup.HasAllRows()) SendToHolder(backup, sender, {}, true);
+  } else if (reply.status == BackupStatus::kAccepted) {
+    const bool is_first =
+        std::exchange(holder->state, HolderState::kStreaming) != HolderState::kStreaming;
+    if (is_first) AnnounceBackup(backup, sender);
+    SendMissingRows(backup, *holder, reply.token_bitmap);
+    if (is_first && backup.HasAllRows()) SendToHolder(backup, sender, {}, true);
   } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
     if (std::exchange(holder->disk_milliseconds, reply.disk_milliseconds) !=
         reply.disk_milliseconds)
@@ -272,7 +272,7 @@ void BackupSource::AppendBlock(const CallId& call, ResultBlock block) {
           (holder.machine == peers_.GetMachine()) != is_local) {
         continue;
       }
-      if (!DeferRows(holder, cursor)) SendBlock(*backup, holder, stored_block);
+      if (!DeferRows(*backup, holder, cursor)) SendBlock(*backup, holder, stored_block);
       if (backup->HasAllRows()) SendToHolder(*backup, holder.machine, {}, true);
     }
   }
@@ -289,12 +289,12 @@ void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const Bac
       row_message, backup.description.row_count - backup.row_count, config_.GetResultRowBytes());
   for (Holder& holder : backup.holders) {
     if (holder.state != HolderState::kStreaming) continue;
-    const bool is_deferred = DeferRows(holder, cursor);
+    const bool is_deferred = DeferRows(backup, holder, cursor);
     if (is_deferred || holder.machine == peers_.GetMachine()) {
       if (!is_deferred) local_holder_.HandleRow(holder.machine, row_message);
       if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
     } else {
-      UseWindow(holder.machine, kRowRecordHeadBytes + row.bytes.size());
+      UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
       SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
                    FindPath(paths, holder.machine));
     }
@@ -565,19 +565,39 @@ bool BackupSource::IsWindowFull(MachineId holder) const {
                                        : windows_[holder].used_bytes >= kBackupWindowBytes;
 }
 
-bool BackupSource::DeferRows(Holder& holder, const BackupRows::Cursor& cursor) {
-  Window& window = windows_[holder.machine];
-  if (!window.has_unsent_rows && !IsWindowFull(holder.machine)) return false;
-  window.has_unsent_rows = true;
+bool BackupSource::CanSendRow(const Backup& backup, const Holder& holder) const {
+  const Window& window = windows_[holder.machine];
+  if (!window.has_unsent_rows && !IsWindowFull(holder.machine)) return true;
+  if (holder.machine == peers_.GetMachine() ||
+      window.used_bytes >= kBackupWindowBytes + kMaxExcessBytes) {
+    return false;
+  }
+  const JobId job = backup.id.call.job;
+  std::uint64_t excess_bytes = 0;
+  for (auto entry = backups_.lower_bound({job, 0});
+       entry != backups_.end() && entry->first.job == job; ++entry) {
+    for (const Holder& other : entry->second.holders) {
+      if (other.machine == holder.machine) excess_bytes += other.excess_bytes;
+    }
+  }
+  return excess_bytes < kMaxJobExcessBytes;
+}
+
+bool BackupSource::DeferRows(const Backup& backup, Holder& holder,
+                             const BackupRows::Cursor& cursor) {
+  if (!holder.unsent_rows && CanSendRow(backup, holder)) return false;
+  windows_[holder.machine].has_unsent_rows = true;
   if (!holder.unsent_rows) holder.unsent_rows = cursor;
   return true;
 }
 
-void BackupSource::UseWindow(MachineId holder, std::uint64_t byte_count) {
-  if (holder != peers_.GetMachine()) windows_[holder].used_bytes += byte_count;
+void BackupSource::UseWindow(Holder& holder, std::uint64_t byte_count) {
+  if (holder.machine == peers_.GetMachine()) return;
+  if (IsWindowFull(holder.machine)) holder.excess_bytes += byte_count;
+  windows_[holder.machine].used_bytes += byte_count;
 }
 
-void BackupSource::SendBlock(Backup& backup, const Holder& holder, BackupRows::Block& block) {
+void BackupSource::SendBlock(Backup& backup, Holder& holder, BackupRows::Block& block) {
   const MachineId machine = holder.machine;
   const bool is_local = machine == peers_.GetMachine();
   const auto is_stored = [&](const StoredRow& row) {
@@ -588,7 +608,7 @@ void BackupSource::SendBlock(Backup& backup, const Holder& holder, BackupRows::B
     for (const StoredRow& row : block.rows->GetRows()) {
       if (is_stored(row)) continue;
       const BackupRow message{backup.id, backup.description.row_count, row};
-      UseWindow(machine, kRowRecordHeadBytes + row.bytes.size());
+      UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
       if (is_local) {
         local_holder_.HandleRow(machine, message);
       } else {
@@ -600,40 +620,54 @@ void BackupSource::SendBlock(Backup& backup, const Holder& holder, BackupRows::B
   block.is_shared = true;
   const BackupBlock message{backup.id, backup.description.row_count, block.rows};
   if (is_local) return local_holder_.HandleBlock(machine, message);
-  UseWindow(machine, block.rows->GetRecords().size());
+  UseWindow(holder, block.rows->GetRecords().size());
   environment_.SendBackupBlock(block.shard_index, machine, FindPath(block.paths, machine), message);
 }
 
+void BackupSource::SendMissingRows(Backup& backup, Holder& holder, ByteView token_bitmap) {
+  holder.token_bitmap.assign(token_bitmap.begin(), token_bitmap.end());
+  holder.unsent_rows.emplace();
+  while (holder.unsent_rows && CanSendRow(backup, holder)) SendNextUnsentRow(backup, holder);
+  if (holder.unsent_rows) windows_[holder.machine].has_unsent_rows = true;
+}
+
 void BackupSource::SendUnsentRows(MachineId machine) {
-  std::vector<std::pair<Backup*, Holder*>> waiting_holders;
+  std::map<JobId, std::vector<std::pair<Backup*, Holder*>>> queues;  // The oldest backup is last.
   for (auto& [call, backup] : backups_) {
     const auto holder = std::ranges::find(backup.holders, machine, &Holder::machine);
     if (holder != backup.holders.end() && holder->unsent_rows)
-      waiting_holders.emplace_back(&backup, &*holder);
+      queues[call.job].emplace_back(&backup, &*holder);
   }
   // The difference is right also after the attempts have wrapped around.
-  std::ranges::sort(waiting_holders, std::greater(),
-                    [&](const auto& entry) { return next_attempt_ - entry.first->id.attempt; });
-  windows_[machine].has_unsent_rows = false;
-  for (const auto& [backup, holder] : waiting_holders) SendUnsentRows(*backup, *holder);
+  for (auto& [job, queue] : queues) {
+    std::ranges::sort(queue, {},
+                      [&](const auto& entry) { return next_attempt_ - entry.first->id.attempt; });
+  }
+  Window& window = windows_[machine];
+  while (!queues.empty() && !IsWindowFull(machine)) {
+    auto entry = queues.upper_bound(window.last_job);
+    if (entry == queues.end()) entry = queues.begin();
+    window.last_job = entry->first;
+    const auto [backup, holder] = entry->second.back();
+    SendNextUnsentRow(*backup, *holder);
+    if (!holder->unsent_rows) entry->second.pop_back();
+    if (entry->second.empty()) queues.erase(entry);
+  }
+  window.has_unsent_rows = !queues.empty();
 }
 
-void BackupSource::SendUnsentRows(Backup& backup, Holder& holder) {
+void BackupSource::SendNextUnsentRow(Backup& backup, Holder& holder) {
   BackupRows::Cursor& cursor = holder.unsent_rows.value();
-  while (!IsWindowFull(holder.machine)) {
-    if (const ByteView message = backup.rows.TakeMessage(cursor); !message.empty()) {
-      const StoredRow row = Decode<BackupRow>(message.subspan(1)).row;
-      if (ContainsToken(holder.token_bitmap, row.token_index)) continue;
-      UseWindow(holder.machine, kRowRecordHeadBytes + row.bytes.size());
-      SendToHolder(backup, holder.machine, message, false);
-    } else if (BackupRows::Block* block = backup.rows.TakeBlock(cursor)) {
-      SendBlock(backup, holder, *block);
-    } else {
-      holder.unsent_rows.reset();
-      return;
-    }
+  if (const ByteView message = backup.rows.TakeMessage(cursor); !message.empty()) {
+    const StoredRow row = Decode<BackupRow>(message.subspan(1)).row;
+    if (ContainsToken(holder.token_bitmap, row.token_index)) return;
+    UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
+    SendToHolder(backup, holder.machine, message, false);
+  } else if (BackupRows::Block* block = backup.rows.TakeBlock(cursor)) {
+    SendBlock(backup, holder, *block);
+  } else {
+    holder.unsent_rows.reset();
   }
-  windows_[holder.machine].has_unsent_rows = true;
 }
 
 // The copies of an earlier epoch reach the tracker with their holders' inventories.

@@ -71,13 +71,15 @@ class BackupSource {
     Duration previous_wait{};
     bool is_overdue = false;
     std::optional<BackupRows::Cursor> unsent_rows;  // Set while rows wait for its window.
-    Bytes token_bitmap;                             // Of the rows that it had at the inquiry.
+    Bytes token_bitmap;              // Of the rows that it had at its latest kAccepted.
+    std::uint64_t excess_bytes = 0;  // Of the rows that it got beyond a full window.
 
     [[nodiscard]] Duration GetTotalWait() const { return previous_wait + sync_wait; }
   };
   struct Window {
     std::uint64_t used_bytes = 0;
     bool has_unsent_rows = false;  // Possibly of a backup that has ended since.
+    JobId last_job = 0;            // That has had a turn.
   };
   struct ProbeResult {
     Duration sync_wait{};
@@ -153,13 +155,20 @@ class BackupSource {
   void SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
                     std::span<const Port> path = {});
   [[nodiscard]] bool IsWindowFull(MachineId holder) const;
+  // True if `holder` may get a row of `backup` without waiting for its job's turn.
+  [[nodiscard]] bool CanSendRow(const Backup& backup, const Holder& holder) const;
   // Returns whether `holder` gets the rows from `cursor` on only later, and has them wait if so.
-  [[nodiscard]] bool DeferRows(Holder& holder, const BackupRows::Cursor& cursor);
-  void UseWindow(MachineId holder, std::uint64_t byte_count);
-  void SendBlock(Backup& backup, const Holder& holder, BackupRows::Block& block);
-  // Sends the rows that wait for `machine` until its window is full, oldest backup first.
+  [[nodiscard]] bool DeferRows(const Backup& backup, Holder& holder,
+                               const BackupRows::Cursor& cursor);
+  void UseWindow(Holder& holder, std::uint64_t byte_count);
+  void SendBlock(Backup& backup, Holder& holder, BackupRows::Block& block);
+  // Sends the rows that `token_bitmap` lacks, or has them wait.
+  void SendMissingRows(Backup& backup, Holder& holder, ByteView token_bitmap);
+  // Sends the rows that wait for `machine` until its window is full. The jobs take turns, each with
+  // its oldest backup.
   void SendUnsentRows(MachineId machine);
-  void SendUnsentRows(Backup& backup, Holder& holder);
+  // Advances `holder.unsent_rows` by one row or block, or resets it at the end.
+  void SendNextUnsentRow(Backup& backup, Holder& holder);
   void EndBackup(const CallId& call, const Outcome* known_outcome);
 
   const ClusterConfig& config_;

@@ -108,7 +108,7 @@ TEST_P(FlowControlTest, HolderThatWithholdsItsCreditIsReplaced) {
   ExpectCommit(cluster, call, 2, kRowCount);
 }
 
-TEST_P(FlowControlTest, HolderWithoutMemoryRefusesTheRowsBehindItsBacklog) {
+TEST_P(FlowControlTest, HolderWithoutMemoryDiscardsTheRowsBehindItsBacklog) {
   for (const MachineId holder : {2, 1}) {
     TestStoreCluster cluster(MakeConfig(holder == 2 ? "2x2x1" : "2x1x1"));
     const CallId call = cluster.GetNextCall(cluster.CreateJob());
@@ -123,6 +123,58 @@ TEST_P(FlowControlTest, HolderWithoutMemoryRefusesTheRowsBehindItsBacklog) {
     disk.SetStalled(false);
     cluster.Run(seconds(3));
     ExpectCommit(cluster, call, holder, kRowCount);
+  }
+}
+
+TEST_P(FlowControlTest, HolderWithoutMemoryCompletesACopyOverManyBacklogs) {
+  TestStoreCluster cluster(MakeConfig("2x1x1"));
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.BeginResults(call, 0, kRowCount);
+  cluster.Run({});
+  cluster.machines[1].has_memory = false;
+  MemoryDisk& disk = cluster.machines[1].disk;
+  disk.SetStalled(true);
+  AppendRows(cluster, call, 0, kRowCount);
+  for (int index = 0; index < 20; ++index) {
+    // The disk completes its writes, and stalls again before further rows arrive.
+    disk.SetStalled(false);
+    disk.SetStalled(true);
+    cluster.Run(milliseconds(10));
+    ASSERT_LT(disk.GetUnwrittenBytes(), kMaxUnwrittenBytes + 2 * kSlackBytes);
+  }
+  const std::size_t sent_bytes = CountSentBytes(cluster);
+  disk.SetStalled(false);
+  cluster.Run(seconds(3));
+  EXPECT_EQ(CountSentBytes(cluster) / kSlackBytes, sent_bytes / kSlackBytes);
+  ExpectCommit(cluster, call, 1, kRowCount);
+}
+
+TEST_P(FlowControlTest, BackupOfAnotherJobDoesNotWaitForALargeOne) {
+  for (const std::uint32_t row_count : {8U, 256U}) {
+    TestStoreCluster cluster(MakeConfig("2x1x1"));
+    const CallId large_call = cluster.GetNextCall(cluster.CreateJob());
+    const CallId small_call = cluster.GetNextCall(cluster.CreateJob());
+    cluster.BeginResults(large_call, 0, kRowCount);
+    cluster.BeginResults(small_call, 0, row_count);
+    cluster.Run({});
+    MemoryDisk& disk = cluster.machines[1].disk;
+    disk.SetStalled(true);
+    AppendRows(cluster, large_call, 0, kRowCount);
+    const std::size_t sent_bytes = CountSentBytes(cluster);
+    AppendRows(cluster, small_call, 0, row_count);
+    EXPECT_GE(CountSentBytes(cluster) - sent_bytes, 8U * 2 * kHiddenSize);
+    EXPECT_LT(CountSentBytes(cluster) - sent_bytes, kSlackBytes);
+    // The credit of one window completes the small copy, but not the large one.
+    disk.SetStalled(false);
+    disk.SetStalled(true);
+    cluster.Run({});
+    cluster.machines[0].store->AbandonResults(large_call);
+    cluster.Run({});
+    const std::size_t final_bytes = CountSentBytes(cluster);
+    disk.SetStalled(false);
+    cluster.Run(seconds(3));
+    EXPECT_LT(CountSentBytes(cluster) - final_bytes, kSlackBytes);
+    ExpectCommit(cluster, small_call, 1, row_count);
   }
 }
 

@@ -135,6 +135,7 @@ struct BackupCancellation {
 };
 
 // kSyncing says that a seal has waited long for the disk, and is repeated at growing intervals.
+// kAccepted is repeated after a backlog in which the holder has discarded rows for lack of memory.
 // kDiskStalled is a kDiskSlow of a disk that makes no progress.
 enum class BackupStatus : std::uint8_t {
   kAccepted,
