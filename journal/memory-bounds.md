@@ -76,6 +76,9 @@ The simulator gives each buffer its minimum in a quarter of its seeds, and found
   now have minima of their own. None of the next 1,150 seeds hung.
 - **The queues should count their partly filled chunks.** The answers to drops need such chunks too, so dropping does not bound them.
 
+Tests on real processes found further ones: [one minimum of sums for all jobs](bugs/JB560-held-sums-starve-other-jobs.md), [a halving for each drop, and limits divided among all workers](bugs/JB564-drop-at-worker-collapses-window.md),
+[a holder that refuses the copy](bugs/ST563-holder-restarts-copy-forever.md), and [credits of other nodes against a limit of one process](bugs/NW566-peer-credit-fails-small-step.md).
+
 ## What is not bounded
 
 Each open call costs a node 25 to 45 KB, and a chunk of 16 KiB for each priority in use on a link. The pages of a client's rings, up to 16 MiB each way, count against a control group when they are first written.

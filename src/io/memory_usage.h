@@ -16,5 +16,10 @@ namespace hulmesh {
 // The same without the heap's free blocks, which no new mapping can use. Counting them takes long
 // in a large heap.
 [[nodiscard]] std::uint64_t MeasureMappableMemory();
+// Like MeasureMappableMemory, for one of `process_count` processes of the host. What a limit leaves
+// beyond `margin_bytes` is divided among those of them that it may apply to.
+[[nodiscard]] std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes);
+// Like MeasureAvailableMemory, without the limits that apply only to this process.
+[[nodiscard]] std::uint64_t MeasureSharedMemory();
 
 }  // namespace hulmesh

@@ -60,6 +60,8 @@ class NodeEnvironment {
   // Returns the bytes that this process can still allocate and use. The planes' threads call it
   // too.
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
+  // The same without the limits that apply only to this process.
+  [[nodiscard]] virtual std::uint64_t GetSharedMemory() { return GetAvailableMemory(); }
   // Returns whether the planes would get a message without a wake-up, or soon will.
   [[nodiscard]] virtual bool IsPolling() const { return false; }
   // Returns the total time in which the busiest thread has run or waited for a CPU.

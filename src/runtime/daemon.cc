@@ -198,6 +198,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.GetDirectServer().SendResponse(request_id, message, ReadClock());
   }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
+  std::uint64_t GetSharedMemory() override { return MeasureSharedMemory(); }
   Duration ReadRunnableTime() override { return runnable_time_.ReadTotalTime(); }
   Duration GetWallClockTime() override { return ReadWallClock(); }
   void Log(LogLevel level, std::string_view message) override {

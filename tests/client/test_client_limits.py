@@ -14,6 +14,7 @@ from memory_limits import create_control_group, limit_process_memory
 from python_support import assert_results_equal, make_batch, run_script, start_small_cluster
 
 FLAGS = {"hidden": 4096, "experts": 8, "expert_mode": "client", "data_threads": 1, "fsync": False}
+EXPERT_CALLS = []  # The row count of each, in the worker's process.
 
 
 def run_slow_expert(layer, expert, rows):
@@ -53,6 +54,37 @@ def test_worker_survives_large_step_of_another_job(has_control_group):
             limit_process_memory(worker.pid, 48)
         result = client.exchange(batches)
         assert_results_equal(result, batches, expert_fn=lambda layer, expert, rows: rows)
+
+
+def run_counted_expert(layer, expert, rows):
+    EXPERT_CALLS.append(len(rows))
+    time.sleep(0.2)
+    return rows
+
+
+def get_largest_call(client):
+    return max(EXPERT_CALLS)
+
+
+@pytest.mark.parametrize("has_control_group", [False, True])
+def test_worker_does_not_divide_its_own_limit_among_the_machines(has_control_group):
+    """An eighth of the limit would admit under 800 rows at a time."""
+    flags = FLAGS | {"top_k": 1}
+    with (
+        create_control_group(400) if has_control_group else contextlib.nullcontext() as add_process,
+        start_small_cluster("2x2x2", **flags) as cluster,
+        ClientProcess(cluster, [0], expert_fn=run_counted_expert) as worker,
+        cluster.connect([1, 2, 3, 4], timeout=300) as client,
+    ):
+        x, topk_idx, weights = make_batch(client.settings, 1000)
+        batches = dict.fromkeys(client.ranks, (x, np.zeros_like(topk_idx), weights))
+        if has_control_group:
+            add_process(worker.pid)
+        else:
+            limit_process_memory(worker.pid, 400)
+        result = client.exchange(batches)
+        assert_results_equal(result, batches, expert_fn=lambda layer, expert, rows: rows)
+        assert worker.call(get_largest_call) > 800
 
 
 def test_outputs_that_fit_no_memory_raise_with_both_sizes():

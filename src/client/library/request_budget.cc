@@ -1,6 +1,7 @@
 #include "client/library/request_budget.h"
 
 #include "io/clock.h"
+#include "io/memory_usage.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -8,15 +9,23 @@ namespace {
 // A slot's row is queued and grouped, and the expert's output is returned and copied.
 constexpr std::size_t kRowsPerSlot = 4;
 
+std::uint64_t MeasureWorkerMemory(MemoryPool& pool, int worker_count) {
+  const std::uint64_t byte_count = pool.MeasureAvailableBytes();
+  return worker_count == 1 ? byte_count
+                           : MeasureMemoryShare(worker_count, MemoryAdmission::kBufferMarginBytes);
+}
+
 }  // namespace
 
 RequestBudget::RequestBudget(const ClusterSettings& settings, std::shared_ptr<MemoryPool> pool,
                              int worker_count)
     : slot_bytes_(kRowsPerSlot * settings.GetRowBytes(Dtype::kBf16)),
-      memory_([pool = std::move(pool)] { return pool->MeasureAvailableBytes(); }, kNoMachine,
+      memory_([pool = std::move(pool),
+               worker_count] { return MeasureWorkerMemory(*pool, worker_count); },
+              kNoMachine,
               /*node_count=*/1,
               std::max(settings.top_k * slot_bytes_, MemoryAdmission::kMinBufferBytes)),
-      limit_(memory_, now_, worker_count) {}
+      limit_(memory_, now_, /*sharing_count=*/1) {}
 
 bool RequestBudget::HasSpace() {
   const std::size_t used_bytes = slot_count_ * slot_bytes_;

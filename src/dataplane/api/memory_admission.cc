@@ -37,7 +37,7 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
   if (used_bytes < buffer_credit_bytes_) return buffer_credit_bytes_;
   const std::uint64_t available_bytes = get_available_bytes_();
   const std::uint64_t spare_bytes =
-      available_bytes - std::min(available_bytes, reserved_bytes_ + kMaxMarginBytes / 2);
+      available_bytes - std::min(available_bytes, reserved_bytes_ + kBufferMarginBytes);
   buffer_credit_bytes_ = std::min(kMaxCreditBytes, ComputeCredit(spare_bytes));
   // A large buffer doubles, which keeps the measurements few.
   const std::uint64_t growth_bytes =
@@ -47,6 +47,7 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
 
 std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
                                                    std::uint64_t required_bytes,
+                                                   std::uint64_t peer_bytes,
                                                    std::uint64_t& credit_bytes,
                                                    std::string_view purpose) {
   if (byte_count <= credit_bytes) {
@@ -54,6 +55,9 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
     return std::nullopt;
   }
   std::uint64_t available_bytes = get_available_bytes_();
+  const bool has_peer_space = required_bytes + peer_bytes > available_bytes && get_shared_bytes_ &&
+                              required_bytes + peer_bytes <= get_shared_bytes_();
+  if (!has_peer_space) required_bytes += peer_bytes;
   if (required_bytes > available_bytes) {
     // The pools keep the row blocks of earlier steps. The second call releases all free ones.
     SharedChunkPool::ReleaseUnusedMemory();
@@ -78,8 +82,9 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
   const std::lock_guard lock(admission_.mutex_);
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
   margin_bytes_ = std::min(total_bytes, kMaxMarginBytes);
-  std::optional<Failure> failure = admission_.CheckBytes(
-      byte_count, total_bytes + margin_bytes_, admission_.admission_credit_bytes_, purpose);
+  std::optional<Failure> failure =
+      admission_.CheckBytes(byte_count, total_bytes + margin_bytes_, /*peer_bytes=*/0,
+                            admission_.admission_credit_bytes_, purpose);
   if (failure) {
     if (admission_.reserved_bytes_ > byte_count_) {
       failure->message += fmt::format("; other steps in flight account for {} bytes of that need",
@@ -97,9 +102,9 @@ std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
                                                    std::string_view purpose) {
   ReturnBytes(byte_count);
   const std::lock_guard lock(admission_.mutex_);
-  return admission_.CheckBytes(byte_count,
-                               byte_count + margin_bytes_ / 2 + admission_.peer_credit_bytes_,
-                               admission_.allocation_credit_bytes_, purpose);
+  return admission_.CheckBytes(byte_count, byte_count + margin_bytes_ / 2,
+                               admission_.peer_credit_bytes_, admission_.allocation_credit_bytes_,
+                               purpose);
 }
 
 void MemoryReservation::ReturnBytes(std::uint64_t byte_count) {

@@ -20,12 +20,16 @@ class MemoryAdmission {
  public:
   static constexpr Duration kCreditLifetime = std::chrono::seconds(1);
   static constexpr std::size_t kMinBufferBytes = 256 << 10;
+  static constexpr std::uint64_t kBufferMarginBytes = 16 << 20;  // No buffer limit includes them.
 
   // `get_available_bytes` returns what this process can still allocate and use. `node_count` nodes
-  // may draw on the same memory. `min_buffer_bytes` must be positive.
+  // may draw on the same memory. `min_buffer_bytes` must be positive. `get_shared_bytes`, if set,
+  // is like `get_available_bytes` without the limits that apply only to this process.
   MemoryAdmission(std::function<std::uint64_t()> get_available_bytes, MachineId machine,
-                  int node_count = 1, std::size_t min_buffer_bytes = kMinBufferBytes)
+                  int node_count = 1, std::size_t min_buffer_bytes = kMinBufferBytes,
+                  std::function<std::uint64_t()> get_shared_bytes = {})
       : get_available_bytes_(std::move(get_available_bytes)),
+        get_shared_bytes_(std::move(get_shared_bytes)),
         machine_(machine),
         node_count_(node_count),
         min_buffer_bytes_(min_buffer_bytes) {}
@@ -40,15 +44,18 @@ class MemoryAdmission {
  private:
   friend class MemoryReservation;
 
-  // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`.
+  // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`. Memory
+  // that other nodes can use must also have `peer_bytes` left.
   [[nodiscard]] std::optional<Failure> CheckBytes(std::uint64_t byte_count,
                                                   std::uint64_t required_bytes,
+                                                  std::uint64_t peer_bytes,
                                                   std::uint64_t& credit_bytes,
                                                   std::string_view purpose);
   // Returns by how much one kind of use may grow until the next measurement.
   [[nodiscard]] std::uint64_t ComputeCredit(std::uint64_t spare_bytes) const;
 
   const std::function<std::uint64_t()> get_available_bytes_;
+  const std::function<std::uint64_t()> get_shared_bytes_;
   const MachineId machine_;
   const int node_count_;
   const std::size_t min_buffer_bytes_;

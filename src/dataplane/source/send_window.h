@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/types.h"
 
@@ -38,7 +39,9 @@ class SendWindow {
   Calls calls_;
   TokenCounts total_;
   std::size_t congestion_limit_ = SIZE_MAX;
-  std::size_t result_count_ = 0;  // Since the latest change of that limit.
+  // Set from a drop until the next result, which restores this limit.
+  std::optional<std::size_t> recovery_limit_;
+  std::size_t result_count_ = 0;  // Since the latest change of `congestion_limit_`.
   std::uint32_t generation_ = 0;
   Duration retry_delay_{};
 };
