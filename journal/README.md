@@ -148,6 +148,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Baselines: MPI and the roofline](baselines.md)
 - [Fewer timing constants, and where 15,000 lines went](code-size.md)
 - [A manual for a newcomer](manual.md)
+- [What the fixes of version 0.6.0 cost](costs-of-the-0.6.0-fixes.md)
 - [Version 0.5.0 against 0.4.0](measurements-0.5.0.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
 - [Measuring version 0.3.0](measurements-0.3.0.md)
