@@ -46,7 +46,7 @@ The archive's readers needed no change, since they already take all chunks befor
 | Option | Verdict |
 |---|---|
 | Only a minimum from the clock | The first recovery puts the numbers up to four months ahead of it. A second and a third then chose the same step ([OP150](bugs/OP150-second-recovery-reuses-step-numbers.md)) |
-| Only a range for each member | Disjoint, but a later recovery is lower about half of the time, which stops the nodes. The clock had solved that for one missed recovery |
-| **One partition for the clock, and one for each member** | Chosen. One missed recovery still gives higher numbers, and several give disjoint ones |
+| One partition for the clock, and one for each member | Built first, since one missed recovery then still gives higher numbers. But two members that recover in the same second both follow the clock ([OP584](bugs/OP584-simultaneous-recoveries-share-numbers.md)) |
+| **Only a partition for each member, in the clock's block** | Chosen. Disjoint, but a later recovery within 22.6 days is lower about half of the time, which stops the nodes until it is repeated |
 
 Epochs and positions keep the plain rule. They need not be unique: a node that has seen another epoch with the same number stops.

@@ -14,16 +14,16 @@ A recovery puts the numbers ahead of the clock. The next number then depended on
 
 ## Fix
 
-Steps and jobs are divided into blocks of four partitions. A recovery that follows the clock starts in the first; one that is ahead of the clock starts in that of its member. Within a partition, the offset is the clock's.
-So branches from different members are disjoint with any clock, unless both follow it. See [the design](../etcd-recovery.md#numbers-after-a-missed-recovery).
+Steps and jobs are divided into blocks of three partitions, and a recovery starts in that of its member. Within a partition, the offset is the clock's.
+So branches from different members are disjoint with any clock. See [the design](../etcd-recovery.md#numbers-after-a-missed-recovery).
 
 ## What remains
 
-Two branches in one partition are separated only by the clock's offset, which repeats after 22.6 days. That takes two disks of one member index, or a clock that was set back to the time of the missed recovery. Every machine that saw the other branch must be lost too, or it stops. The survivor's inputs then equal those of a history without that branch.
+Two branches in one partition are separated only by the clock's offset, which repeats after 22.6 days. That takes two disks of one member index. Every machine that saw the other branch must be lost too, or it stops. The survivor's inputs then equal those of a history without that branch.
 
 ## Cost
 
-Step numbers after a recovery are eight times as large, and stay below 2^53 for 700 recoveries. A member that missed a recovery ahead of the clock may need a second `recover`; the nodes say so.
+Step numbers after a recovery are six times as large, and stay below 2^53 for 700 recoveries. A member that missed a recovery may need a second `recover`; the nodes say so.
 
 ## Test
 

@@ -10,6 +10,7 @@
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/stop_effects.h"
 #include "placer/placement_repair.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
@@ -54,6 +55,11 @@ class Drainer {
     } catch (const OutcomeUnknown& error) {
       ThrowUnfinishedDrain(error);
     } catch (const Error& error) {
+      // Their tokens are refused in any case, and no durable step commits unless they stay drained.
+      if (is_stop_possible && (machines_ & status_.members).IsEmpty() &&
+          DescribeMissingDomain(status_.drained - machines_)) {
+        ThrowUnfinishedDrain(error);
+      }
       const internal::RequestLimits limits{internal::MakeDeadline(kStatusTimeout)};
       // Another command may have moved the experts, and already reported the machines as safe.
       if (!is_stop_possible ||
@@ -115,7 +121,17 @@ class Drainer {
     machines_ = machines_ | ParseMachineRanges(options_.machine_ranges, config);
   }
 
+  [[nodiscard]] std::optional<std::string> DescribeMissingDomain(const MachineSet& drained) const {
+    return DescribeMissingFailureDomain(snapshot_.config, status_.members,
+                                        drained | status_.absent_machines);
+  }
+
   void CheckRemainingMachines() const {
+    const std::optional<std::string> missing_domain =
+        DescribeMissingDomain(status_.drained | machines_);
+    Require<Error>(!missing_domain || DescribeMissingDomain(status_.drained - machines_),
+                   "no durable step could commit without machines {}: {}", machines_.ToString(),
+                   missing_domain.value_or(""));
     const int member_count = status_.members.GetCount();
     const MachineSet remaining = status_.members - status_.drained - machines_;
     const int required_count = std::max(snapshot_.config.copy_count, (member_count + 1) / 2);

@@ -103,9 +103,11 @@ int RunUp(const UpArguments& arguments) {
   // A settings file is that of the other hosts, to which this host's must become equal.
   const bool changes_own_file =
       !options.has_settings_file && std::filesystem::exists(state_directory.GetConfigPath());
-  const LaunchResult result = StartCluster(
-      state_directory,
-      changes_own_file ? RevertConfiguredSettings(state_directory, config) : config, options);
+  const ClusterConfig file_config =
+      changes_own_file
+          ? RevertConfiguredSettings(state_directory, config, options.flag_setting_keys)
+          : config;
+  const LaunchResult result = StartCluster(state_directory, file_config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
   if (options.last_stage == LaunchStage::kServing && !is_creation)
     WarnOfOverriddenFlags(state_directory, arguments.cluster_flags, config);

@@ -66,6 +66,7 @@ def test_recovered_member_that_has_seen_old_members_stays_out_after_they_stop(
     hosts.stop_all()
     process = hosts.run("a", "etcd", "--member=0", check=False, timeout=60)
     assert process.returncode == 1 and cause in process.stderr
+    assert "stop that one, keep its data" in process.stderr
     for path in ("b/etcd/1/data", "c/etcd/2/data"):
         shutil.rmtree(tmp_path / path)
     hosts.run("a", "recover", "--accept-loss")

@@ -1,5 +1,6 @@
 """`hulmesh configure` changes settings while the cluster serves."""
 
+import json
 import shutil
 import time
 
@@ -173,6 +174,24 @@ def test_host_joins_with_the_flag_of_a_configured_value(create_hosts):
     hosts.wait_until_healthy()
     hosts.run("b", "up", "--retain-steps=64")
     assert parse_settings(hosts.run("b", "configure"))["--retain-steps"] == "64"
+
+
+def test_flag_of_the_configured_retention_does_not_apply_a_lower_file(create_hosts, tmp_path):
+    hosts = create_hosts("--retain-steps=8")
+    hosts.start_all()
+    hosts.run("a", "configure", "--retain-steps=64")
+    settings = json.loads((hosts.directory / "a/cluster.json").read_text())
+    (tmp_path / "old.json").write_text(json.dumps(settings | {"retained_step_count": 20}))
+    hosts.stop_all()
+    for name in "abc":
+        hosts.run(name, "up", "--settings", tmp_path / "old.json", "--no-wait")
+    hosts.wait_until_healthy()
+    for name, flags in (("a", ["--retain-steps=64"]), ("b", []), ("c", [])):
+        hosts.run(name, "down")
+        hosts.run(name, "up", *flags)
+        hosts.wait_until_healthy()
+    hosts.run_step("a")
+    assert parse_settings(hosts.run("a", "configure"))["--retain-steps"] == "64"
 
 
 def test_hosts_restart_in_turn_with_the_flag_of_a_configured_value(create_hosts):

@@ -6,7 +6,14 @@ import signal
 import pytest
 
 import hulmesh
-from python_support import assert_results_equal, make_batches, wait_until
+from hosts_support import run_in_parallel
+from python_support import (
+    assert_refuses_only,
+    assert_results_equal,
+    make_batches,
+    run_scaling_expert,
+    wait_until,
+)
 
 TWO_HOSTS = {"a": "z=0-1 etcd", "b": "z=2-3 etcd", "c": "etcd"}
 TWO_RACKS = {"a": "z=0 etcd rack=1", "c": "z=1 etcd rack=1", "b": "z=2-3 etcd rack=2"}
@@ -56,3 +63,27 @@ def test_steps_fail_until_the_dead_domain_is_drained(create_hosts, options, doma
         assert failure.value.reason == hulmesh.FailureReason.TOO_FEW_MACHINES
         hosts.run("a", "drain", "--host=b")
         assert_results_equal(client.exchange(batches), batches)
+
+
+def test_drain_leaves_no_single_host_beside_a_dead_one(create_hosts):
+    options = {"a": "z=0-1 etcd", "b": "z=2 etcd", "c": "z=3 etcd"}
+    hosts = create_hosts("--replicas=4", torus="1x1x4", **options)
+    hosts.start_all()
+    hosts.run("c", "down")
+    wait_for_members(hosts, 3)
+    hosts.assert_refused("a", "no durable step could commit", "drain", "--machines=2")
+    hosts.assert_stored(*hosts.run_step("a"))
+
+
+def test_dead_host_stays_drained_although_its_experts_cannot_move(create_hosts):
+    hosts = create_hosts("--expert-mode=client", torus="1x1x4", **TWO_HOSTS)
+    run_in_parallel(hosts.start, TWO_HOSTS)
+    hosts.run("b", "down")
+    wait_for_members(hosts, 2)
+    with hulmesh.connect(hosts.directory / "a", [0, 1], expert_fn=run_scaling_expert) as client:
+        wait_until(lambda: not hosts.get_status()["absent_workers"])
+        hosts.assert_refused("a", "are drained, but not safe to stop", "drain", "--host=b")
+        batches = make_batches(client, 50)
+        experts = hosts.get_status()["unhosted_experts"]
+        result = client.exchange(batches, allow_refused=True)
+        assert_refuses_only(result[0], batches[0], experts, run_scaling_expert)

@@ -18,11 +18,11 @@ constexpr UnixMilliseconds kClockOrigin = 1'735'689'600'000;  // 2025-01-01.
 constexpr std::uint64_t kMaxClockSeconds = 3'000'000'000;     // Leaves epochs for 100 recoveries.
 constexpr StepId kStepsPerSecond = 256'000;
 constexpr LogPosition kPositionsPerSecond = 10 * kStepsPerSecond;
-// Steps and jobs are divided into blocks. A block has one partition for the recoveries that follow
-// the clock, and one for those of each member that are ahead of it. A recovery starts in the first
-// half of a partition. Step numbers stay below 2^53, and so exact in JSON, for 700 recoveries.
+// Steps and jobs are divided into blocks, with one partition for each member. A recovery starts in
+// the first half of its member's. Step numbers stay below 2^53, and so exact in JSON, for 700
+// recoveries.
 constexpr std::uint64_t kPartitionSize = 2 * kStepGap;
-constexpr std::uint64_t kBlockSize = (1 + kEtcdMemberCount) * kPartitionSize;
+constexpr std::uint64_t kBlockSize = kEtcdMemberCount * kPartitionSize;
 // A process draws an odd incarnation, so none takes the recovery's epoch for its own.
 constexpr std::uint64_t kAbsentIncarnation = 2;
 
@@ -33,14 +33,12 @@ Number SkipNumbers(Number number, Number gap, std::uint64_t minimum) {
 }
 
 // Returns a step or job number that is more than kStepGap above `number`. A recovery from another
-// member returns a number of another partition, or one that the clock separates from this one.
+// member returns a number of another partition.
 std::uint64_t SkipToUnusedNumber(std::uint64_t number, std::uint64_t seconds, int member) {
   const std::uint64_t clock_count = seconds * kStepsPerSecond;
-  const std::uint64_t offset = clock_count % kStepGap;
-  const std::uint64_t clock_number = clock_count / kStepGap * kBlockSize + offset;
-  if (clock_number > number + kStepGap) return clock_number;
+  const std::uint64_t block = std::max(clock_count / kStepGap, number / kBlockSize);
   std::uint64_t member_number =
-      number / kBlockSize * kBlockSize + (1 + member) * kPartitionSize + offset;
+      block * kBlockSize + member * kPartitionSize + clock_count % kStepGap;
   while (member_number <= number + kStepGap) member_number += kBlockSize;
   return member_number;
 }

@@ -140,9 +140,12 @@ TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoStepOrJobNumber) {
     return std::array{recovery.next_step, successor.registry.jobs.GetNextJobId()};
   };
   // The first clock is unset. The common recovery puts the numbers ahead of the second.
-  for (const UnixMilliseconds now : {0LL, 1'800'000'000'000LL}) {
+  // Without a common recovery, the first numbers of all members follow the clock.
+  for (const auto& [now, has_common_recovery] :
+       {std::pair(0LL, true), std::pair(1'800'000'000'000LL, true),
+        std::pair(1'800'000'000'000LL, false)}) {
     KeyValueStore common = store_;
-    recover(common, now, 0);
+    if (has_common_recovery) recover(common, now, 0);
     std::array<std::vector<std::uint64_t>, 2> first_numbers;
     for (int member = 0; member < kEtcdMemberCount; ++member) {
       KeyValueStore branch = common;

@@ -37,7 +37,8 @@ SettingOverrides ReadOverrides(const StateDirectory& state_directory, const Clus
 }  // namespace
 
 ClusterConfig RevertConfiguredSettings(const StateDirectory& state_directory,
-                                       ClusterConfig requested) {
+                                       ClusterConfig requested,
+                                       std::vector<std::string>& flag_keys) {
   const ClusterConfig existing = LoadClusterConfig(state_directory);
   const auto is_changed = [&](const LiveSetting& setting) {
     return setting.format_value(requested) != setting.format_value(existing);
@@ -49,6 +50,8 @@ ClusterConfig RevertConfiguredSettings(const StateDirectory& state_directory,
   const nlohmann::json existing_settings = ConvertConfigToJson(existing);
   for (const LiveSetting& setting : ListLiveSettings()) {
     if (setting.format_value(requested) != setting.format_value(in_use)) continue;
+    // The file's value is then not the flag's, and must not end the override.
+    if (is_changed(setting)) std::erase(flag_keys, setting.key);
     settings.erase(setting.key);
     if (existing_settings.contains(setting.key))
       settings[setting.key] = existing_settings[setting.key];

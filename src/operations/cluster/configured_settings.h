@@ -9,7 +9,9 @@ namespace hulmesh {
 // configure` has already set to the requested value. Links compare that file, so a change would
 // only keep this host out. Returns `requested` unless etcd answers, and the root runs with that
 // file.
+// Removes those settings from `flag_keys`.
 [[nodiscard]] ClusterConfig RevertConfiguredSettings(const StateDirectory& state_directory,
-                                                     ClusterConfig requested);
+                                                     ClusterConfig requested,
+                                                     std::vector<std::string>& flag_keys);
 
 }  // namespace hulmesh

@@ -364,7 +364,8 @@ void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
   Require<Error>(old_member.empty(),
                  "{} has run with its data from before `hulmesh recover`. If both other members "
                  "have their data, they may have committed steps: delete {} to rejoin them. "
-                 "Otherwise stop that one, delete its data, and repeat `hulmesh recover`",
+                 "Otherwise stop that one, keep its data, and repeat `hulmesh recover`; `hulmesh "
+                 "up` on its host then copies its outcomes",
                  old_member, data_path.native());
   std::filesystem::remove(marker_path);
   SyncDirectory(marker_path.parent_path());
