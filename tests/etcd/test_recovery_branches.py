@@ -99,3 +99,15 @@ def test_member_that_moves_after_a_recovery_leaves_no_data(create_hosts, tmp_pat
         hosts.run(name, "down")
         hosts.run(name, "up")
         assert not (tmp_path / name / f"etcd/{member}").exists()
+
+
+def test_member_whose_recovery_has_higher_numbers_keeps_its_data(create_hosts):
+    hosts = create_hosts("--replicas=3")
+    hosts.start_all()
+    hosts.stop_all()
+    for name in "bba":
+        hosts.run(name, "recover", "--accept-loss")
+    start_recovered_member(hosts, "b")
+    hosts.run("b", "down")
+    start_recovered_member(hosts, "a")
+    hosts.assert_refused("b", "first repeat `hulmesh recover`", "up", "--timeout=20")

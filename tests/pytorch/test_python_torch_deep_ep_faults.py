@@ -190,6 +190,39 @@ def test_handles_and_a_dead_machine_on_another_cluster_outlast_a_join(run_hulmes
     run_thread_ranks(3, run_rank)
 
 
+@pytest.mark.parametrize("is_reentrant", [False, True])
+@pytest.mark.parametrize("skips_layers", [False, True])
+def test_recomputations_pair_only_within_one_layer(skips_layers, is_reentrant):  # CN594
+    from torch.utils.checkpoint import checkpoint
+
+    from hulmesh import deep_ep
+
+    def run_layer(buffer, x, factor):
+        rows, _, handle = dispatch_rows(buffer, x, torch.tensor([[1 - buffer.rank, -1]]))
+        return buffer.combine(rows * factor, handle)[0]
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, state_dir=cluster.state_dir)
+        x = inputs = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
+        for layer, factor in enumerate((2, 3, 5, 7)):
+            buffer.begin_layer(layer)
+            output = checkpoint(run_layer, buffer, x, factor, use_reentrant=is_reentrant)
+            if not skips_layers or layer != 1 + rank:
+                x = output
+        try:
+            if skips_layers:
+                with pytest.raises((hulmesh.StepFailed, hulmesh.TokensRefused)):
+                    x.sum().backward()
+            else:
+                x.sum().backward()
+                assert inputs.grad[0, 0] == x[0, 0] == 210
+        finally:
+            buffer.destroy()
+
+    with start_cluster(2) as cluster:
+        run_thread_ranks(2, run_rank)
+
+
 @pytest.mark.parametrize("has_indexes", [False, True])
 @pytest.mark.parametrize("second_call", ["backward", "handle", "micro_batch"])
 def test_rank_that_leaves_a_layer_at_its_own_error_pairs_no_other_layers(second_call, has_indexes):

@@ -120,10 +120,22 @@ def test_processes_average_clip_and_skip_steps_as_the_plain_model_does():
 def check_wrappers(rank):
     from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
+    from hulmesh.transformers import parallelize
+
     model = parallelize_model(group=torch.distributed.new_subgroups(1)[0])
     with model.expert_parallelism:  # CN531
         wrapper = torch.nn.parallel.DistributedDataParallel(model)
         with pytest.raises(hulmesh.InvalidArgument, match="copies of an expert would diverge"):
+            run_training_pass(wrapper, rank)
+
+    wrapper = torch.nn.parallel.DistributedDataParallel(create_model().train())
+    model = parallelize(wrapper.module)
+    with model.expert_parallelism as parallelism:  # CN592
+        parallelism.begin_training(requires_grad=True)
+        with (
+            pytest.raises(hulmesh.InvalidArgument, match="call parallelize first"),
+            run_next_iteration(model),
+        ):
             run_training_pass(wrapper, rank)
 
     model = parallelize_model()

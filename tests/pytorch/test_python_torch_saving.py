@@ -114,6 +114,25 @@ def test_no_library_saves_the_trained_experts_of_one_process(tmp_path):  # CN523
         assert accelerator.get_state_dict(wrapper).keys() == wrapper.state_dict().keys()
 
 
+def test_accelerate_writes_no_model_without_its_experts(tmp_path):  # CN593
+    accelerator = pytest.importorskip("accelerate").Accelerator(cpu=True)
+    for model in create_trained_models(trains_experts=False):
+        with pytest.raises(hulmesh.InvalidArgument, match="use save_pretrained"):
+            accelerator.save_model(model, tmp_path)
+    assert not list(tmp_path.iterdir())
+
+
+def test_accelerate_saves_no_optimizer_state_of_one_process(tmp_path):  # CN595
+    accelerate = pytest.importorskip("accelerate")
+    for model in create_trained_models(trains_experts=True):
+        accelerator = accelerate.Accelerator(cpu=True)
+        optimizer = accelerator.prepare(torch.optim.Adam(list_expert_parameters(model)))
+        optimizer.step()
+        with pytest.raises(hulmesh.InvalidArgument, match="rank 0's optimizer state"):
+            accelerator.save_state(tmp_path)
+        assert optimizer.state_dict()["state"]
+
+
 def test_directory_without_frozen_experts_loads_only_into_a_parallelized_model(tmp_path):  # CN418
     from hulmesh.transformers import parallelize
 

@@ -5,14 +5,19 @@ unknown number of dispatches, and the count then proves nothing. That rank makes
 its caller names a layer.
 """
 
+import bisect
+import collections
 import contextlib
 import operator
 from collections.abc import Iterator
+
+import torch
 
 from hulmesh.errors import Error, InvalidArgument
 
 # From its high bits on, a label has the number of the latest new route's dispatch, the count of
 # other steps since then, and the number of the route that the step repeats, or 0 for a new route.
+# A new route within a backward pass has a number of the layer that it recomputes instead.
 # A full count carries into the dispatch's number. After `begin_layer`, that number has _LAYER_FLAG,
 # the layer's index, and the count of the layer's dispatches.
 _STEP_SHIFT = 14
@@ -21,6 +26,7 @@ _LAYER_SHIFT = 30
 _LAYER_FLAG = 1 << 32
 _MAX_ROUTE_NUMBER = 15991  # A prime far from a power of two, so that nearby routes differ.
 _MAX_LAYER_DISPATCH_COUNT = (1 << (_LAYER_SHIFT - _DISPATCH_SHIFT)) - 1
+_MAX_RECORDED_LAYER_COUNT = 4096  # Above those of the micro-batches that await a backward pass.
 
 
 class CallPosition:
@@ -34,6 +40,10 @@ class CallPosition:
         """For a join, after which all ranks continue from a common point."""
         self.label = 0
         self._layer_index = -1
+        # Each layer's first sequence number of autograd, and its index.
+        self._layers: collections.deque[tuple[int, int]] = collections.deque(
+            maxlen=_MAX_RECORDED_LAYER_COUNT
+        )
         self._error_types: set[type[BaseException]] = set()
         self._is_error_shared = True
 
@@ -46,10 +56,20 @@ class CallPosition:
                 f"{_LAYER_FLAG}), such as batch_index * layer_count + layer_index"
             )
         self.label, self._layer_index = label, index
+        self._layers.append((torch.autograd._get_sequence_nr(), index))
         self._error_types.clear()
 
     def count_dispatch(self) -> None:
         self.label = ((self.label >> _DISPATCH_SHIFT) + 1) << _DISPATCH_SHIFT
+
+    def get_dispatch_label(self) -> int:
+        """Returns the label of a new route. Recomputations follow the last layer's index, and a
+        rank that has left a layer has fewer, so their count does not identify them."""
+        node = torch._C._current_autograd_node()
+        if node is None or not self._layers:
+            return self.label
+        count = bisect.bisect_right(self._layers, node._sequence_nr(), key=operator.itemgetter(0))
+        return self.label | (self._layers[count - 1][1] % _MAX_ROUTE_NUMBER + 1 if count else 0)
 
     def count_step(self) -> None:
         self.label += 1 << _STEP_SHIFT

@@ -265,7 +265,7 @@ class BufferSteps:
         """Returns the label of a new route's dispatch."""
         self._step_count += 1
         self.position.count_dispatch()
-        return self.position.label
+        return self.position.get_dispatch_label()
 
     def _reject_dispatch(self, client: Client | None, label: int, error: Exception) -> None:
         assert self._clusters is not None

@@ -23,6 +23,13 @@ def is_called_by_trainer(method_name: str | None = None) -> bool:
     return any(method_name in (None, each.f_code.co_name) for each in _list_trainer_frames())
 
 
+def is_called_by_accelerate(method_name: str) -> bool:
+    return any(
+        module == "accelerate.accelerator" and frame.f_code.co_name == method_name
+        for module, frame in _walk_frames()
+    )
+
+
 def find_trainer() -> Any:
     """Returns the Trainer of Transformers that is the caller, or None."""
     owners = (frame.f_locals.get("self") for frame in _list_trainer_frames())

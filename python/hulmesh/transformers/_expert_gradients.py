@@ -22,6 +22,18 @@ def record_averaging_group(parameters: list[Any], group: Any) -> None:
             each.averaged_ranks = torch.distributed.get_process_group_ranks(group)
 
 
+def find_shared_expert_ids() -> set[int]:
+    """Returns the ids of the trainable experts' parameters of all models with other processes."""
+    return {
+        id(parameter)
+        for each in list(_all_models)
+        if each._size > 1
+        for module in each._modules
+        for parameter in module.local_experts.parameters()
+        if parameter.requires_grad
+    }
+
+
 class ExpertGradients:
     """A backward pass yields sums over the `size` processes of `group`, which may be None."""
 
@@ -40,6 +52,12 @@ class ExpertGradients:
         """Precedes the first MoE layer of a pass in which any process trains experts."""
         is_sharded = any(hasattr(each, "_is_fsdp_managed_module") for each in self.model.modules())
         ranks = self.averaged_ranks
+        wrapper = torch.nn.parallel.DistributedDataParallel._get_active_ddp_module()
+        if ranks is None and wrapper is not None and self.model in wrapper.modules():
+            raise InvalidArgument(
+                "DistributedDataParallel has wrapped the model with its original experts; call "
+                "parallelize first"
+            )
         if ranks is None and is_sharded:
             ranks = list(range(torch.distributed.get_world_size()))
         trainer = find_trainer()

@@ -15,6 +15,7 @@ import transformers
 
 from hulmesh.errors import InvalidArgument
 from hulmesh.transformers._callers import (
+    is_called_by_accelerate,
     is_called_by_trainer,
     is_state_saved_by_library,
     is_strict_load,
@@ -58,6 +59,11 @@ def _reject_partial_save(module: Any) -> None:
 def _check_state_dict_caller(module: Any, *_: object) -> None:
     if not torch.compiler.is_compiling() and is_state_saved_by_library():
         _reject_partial_save(module)
+        if is_called_by_accelerate("save_model"):
+            raise InvalidArgument(
+                "from_pretrained would initialize the experts randomly for the files of "
+                f"Accelerator.save_model; use save_pretrained, or {_RANK_STATE_HINT}"
+            )
 
 
 def _stack_experts(module: Any, prefix: str, state: Mapping[str, Any]) -> dict[str, Any] | None:

@@ -16,7 +16,8 @@ from torch._dynamo.eval_frame import skip_code
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from hulmesh.errors import InvalidArgument
-from hulmesh.transformers._expert_gradients import record_averaging_group
+from hulmesh.transformers._callers import is_state_saved_by_library
+from hulmesh.transformers._expert_gradients import find_shared_expert_ids, record_averaging_group
 from hulmesh.transformers._expert_modules import find_expert_ids
 from hulmesh.transformers._stale_optimizers import list_parameter_ids
 
@@ -67,7 +68,26 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
         )
 
 
-register_optimizer_step_pre_hook(_reject_synchronizing_optimizer)
+def _reject_saved_optimizer(optimizer: Any) -> None:
+    if is_state_saved_by_library() and not find_shared_expert_ids().isdisjoint(
+        list_parameter_ids(optimizer)
+    ):
+        raise InvalidArgument(
+            "Trainer and Accelerate would restore rank 0's optimizer state for the experts of all "
+            "processes; call torch.save(optimizer.state_dict(), f'optimizer-{rank}.pt') in each"
+        )
+
+
+def _guard_optimizer(optimizer: Any, *arguments: object) -> None:
+    """An optimizer has no state before its first step."""
+    _reject_synchronizing_optimizer(optimizer)
+    if torch.compiler.is_compiling():
+        return
+    if _reject_saved_optimizer not in optimizer._optimizer_state_dict_pre_hooks.values():
+        optimizer.register_state_dict_pre_hook(_reject_saved_optimizer)
+
+
+register_optimizer_step_pre_hook(_guard_optimizer)
 
 
 def guard_conversion(model: Any, check_conversion: Callable[[Callable[[Any], Any]], None]) -> None:

@@ -40,6 +40,16 @@ std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader
   EtcdRequest incomplete_chunk;
   AppendIncompleteChunk(limits, source.GetReplica(), incomplete_chunk);
   const Registry& registry = destination.GetReplica().GetRegistry();
+  // A source that has followed the latest recovery has skipped up to the same step.
+  const auto get_first_step = [](const Registry& each) {
+    const auto& ranges = each.results.skipped_steps.GetRanges();
+    return ranges.empty() ? 0 : ranges.back().end;
+  };
+  const StepId source_step = get_first_step(source.GetReplica().GetRegistry());
+  Require<Error>(source_step <= get_first_step(registry),
+                 "it has continued from step {} after another recovery, and this cluster from {}; "
+                 "first repeat `hulmesh recover` on the host that has recovered this cluster",
+                 source_step, get_first_step(registry));
   std::uint64_t imported_count = 0;
   for (const RangeSet::Range& skipped : registry.results.skipped_steps.GetRanges()) {
     // A recovery continues at the beginning of a chunk.

@@ -7,7 +7,7 @@ namespace hulmesh {
 // Copies the outcomes of the steps that a recovery has skipped into the archive of `destination`,
 // from the etcd of `source`, which has continued without that recovery. The root writes no such
 // chunk, so it may run meanwhile. Returns the number of added outcomes. Throws Error if a chunk
-// keeps changing.
+// keeps changing, or the source's steps are above the skipped ones.
 std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader& source,
                                     const HistoryReader& destination);
 

@@ -289,7 +289,7 @@ std::string NonDurableCalls::DescribeWait(const OpenCall& call, const CallInquir
   if (call.start_time == kNever) {
     awaited = "the start of its job, which needs the root and etcd";
   } else if (call.awaits_confirmation) {
-    awaited = "an epoch, since its machine is cut off from other members";
+    awaited = "an epoch from etcd to confirm its refusals, since members are out of reach";
   } else if (!wait.loading_hosts.IsEmpty()) {
     awaited = fmt::format("the workers of ranks {} to connect or to load their experts",
                           wait.loading_hosts.ToString());

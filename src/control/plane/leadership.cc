@@ -113,14 +113,14 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   };
   if (state_.is_member)
     return first_read_time_ + compute_delay((component & state_.view.members).GetCount());
-  if (member_count == 0) return kNever;
-  // Each such takeover raises the number of members, so two sides cannot alternate. A side of new
-  // processes may not have linked to the members yet.
-  const int machine_count = (SelectMembers(component) & state_.GetExpectedMachines()).GetCount();
-  if (machine_count > member_count)
-    return first_read_time_ + compute_delay(has_been_member_ ? machine_count : 0);
-  // The hosts of a starting cluster wait for each other.
+  // New processes may not have linked to the members yet, and the hosts of a starting cluster wait
+  // for each other.
   if (!has_been_member_) return kNever;
+  // Each such takeover raises the number of machines in service, so two sides cannot alternate.
+  const MachineSet in_service = state_.GetExpectedMachines() - state_.record.drained;
+  const int machine_count = (SelectMembers(component) & in_service).GetCount();
+  if (machine_count > (state_.view.members & in_service).GetCount())
+    return first_read_time_ + compute_delay(machine_count);
   return std::max(first_read_time_, head_change_time_) + kIdleLogTimeout +
          compute_delay(machine_count);
 }

@@ -100,6 +100,17 @@ TEST_F(MembershipTest, EvictedSideReplacesASmallerOneOnce) {
   EXPECT_FALSE(machines[6]->state.is_member);
 }
 
+TEST_F(MembershipTest, RestartedSideWithoutAQuorumEvictsNoSmallerOne) {
+  for (const MachineId id : {6, 5, 4, 3, 2}) {
+    StopMachine(id);
+    RunFor(5s);
+  }
+  const Epoch epoch = ReadHead().epoch;
+  for (const MachineId id : {3, 4, 5}) StartMachine(id);
+  RunFor(60s);
+  EXPECT_EQ(ReadHead().epoch, epoch);
+}
+
 TEST_F(MembershipTest, SideThatCannotRecordItsLossesGivesNoStatus) {
   is_store_reachable = false;
   CutLink(MakeLinkId(1, 0));

@@ -11,6 +11,7 @@
 #include "hulmesh/types.h"
 #include "io/files.h"
 #include "io/retry.h"
+#include "operations/cluster/start_reserve.h"
 
 namespace hulmesh {
 
@@ -46,8 +47,14 @@ StateLock::StateLock(fs::path root, Duration timeout) : root_(std::move(root)) {
   // A client group can open the directory itself, and could thus lock it.
   const fs::path path = GetStateLockPath(root_);
   const auto try_lock = [&] {
-    file_ = FileDescriptor(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600),
-                                           "open {}", path.native()));
+    const auto open_file = [&] { return open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600); };
+    int descriptor = open_file();
+    // On XFS, even an empty file needs free blocks.
+    if (descriptor < 0 && (errno == ENOSPC || errno == EDQUOT)) {
+      ReleaseStartReserve(StateDirectory(root_));
+      descriptor = open_file();
+    }
+    file_ = FileDescriptor(CheckSystemCall(descriptor, "open {}", path.native()));
     // The previous holder may have deleted the file.
     return flock(file_.Get(), LOCK_EX | LOCK_NB) == 0 && IsStateLockCurrent(root_, file_.Get());
   };
