@@ -13,7 +13,7 @@ Entry and commit steps have a role beside their label, which is the index. The r
 | A new log entry after the commit's outcome | A batch can end between two entries, so a crash could keep the outcome and lose the index. Not built |
 | **A flag in the outcome, which already has the label** | Chosen. It is atomic, and changes no encoding |
 
-A new job may begin at any index, since a launch that restarts from an older checkpoint can have the same id. But a paused client can return into the job that its peer's successor has started. So `IterationTable` keeps the index of a group's earlier jobs, and applies it when such a client enters.
+A new job may begin at any index, since a launch that restarts from an older checkpoint can have the same id. But a paused client can return into the job that its peer's successor has started. So `IterationTable` keeps the index of a group's earlier jobs, and applies it when such a client enters, or when the new job would begin without some ranks (JB572).
 
 A client that passes an index which it has committed itself gets `InvalidArgument`. With `IterationFailed`, a loop that skips failed batches would silently skip its whole second epoch.
 

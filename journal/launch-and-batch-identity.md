@@ -14,7 +14,7 @@ Each had a proof that the cluster cannot tell the wrong history from a right one
 | **Hash the id into the group, and require one with peers** | Chosen. The root compares nothing, and its parser of ids is gone |
 
 `MASTER_PORT`, a Slurm job id and a PMIx namespace do not count, since two launches can have the same. A single torchrun agent has a random directory, so plain `torchrun` on one host needs no id.
-Several agents count their restarts separately, so that count is in the id only for one agent. Their rendezvous follows the end of all old processes.
+Several agents count their restarts separately, so that count is in the id only for one agent with several processes (JB576). Their rendezvous follows the end of all old processes.
 
 `parallelize` without a process group has no id of its own. Its common job only waits at the exit and runs `lockstep` passes, whose labels have the version, so generation needs none. Updates and training do.
 `hulmesh bench` uses a constant, since it checks each result.

@@ -23,13 +23,24 @@ The options below were compared by reasoning; only the chosen ones were built.
 
 A worker that blocks in its first call, or in a far larger batch, has no deadline until its step ends. The inquiry about a stuck step names it, so `down --if-safe` does not count it, and `drain` waits.
 
+## Probation
+
+At first only a successful call ended the failing state. But invalid rows raise on every worker, so the rebalancer emptied one after the other, and none got a call again (PL571).
+
+| Option | Verdict |
+|---|---|
+| Count a batch only if another replica serves its tokens | A broken only replica would never be replaced |
+| Call the function with a row of zeros | The caller has not asked for that call, and the worker may have dropped its experts |
+| Leave the worker one replica | The router may never prefer it |
+| **Let the state lapse once the worker has no experts** | Chosen. The worker is available but still reported as failing, so the rebalancer keeps each expert's last other host |
+
 ## A wrong guess
 
 The first tests sent tokens from one rank, and never saw the fault: the router used only the nearer replicas. A fault of a worker that gets no token stays unknown.
 
 ## Costs and limits
 
-- One more client message after a cancellation, and three more bytes in a link state.
+- One more client message after a cancellation, and four more bytes in a link state.
 - A worker that raises for only some of its experts counts as serving.
-- A failing worker whose experts have all been moved gets no token, so only `set_model_id` or a restart returns it. Letting the state expire would make it an only replica again.
+- `drain`, `place` and the repair of an expert without a host can make a worker on probation an only replica, like any worker that has had no tokens. While the rebalancer keeps a last host for it, a layer can exceed `--rebalance-slots`.
 - For two-call jobs the state is per machine: a client without a model counts against every such job that has its rank.

@@ -96,9 +96,8 @@ class Iteration:
     def _take_step(self, is_commit: bool) -> list[int]:
         # The job must not record a commit that its ranks would then reject.
         required_ranks = self._required_ranks if self._allow_lost_ranks else self._job._world
-        rank_count = len(required_ranks) if is_commit else 0
         take_step = self._job._native.take_iteration_step
-        return take_step(is_commit, self._index, rank_count, self._timeout).lost_ranks
+        return take_step(is_commit, self._index, len(required_ranks), self._timeout).lost_ranks
 
     def _take_entry_step(self) -> list[int]:
         """Returns the lost ranks once all others have passed this index."""

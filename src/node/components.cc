@@ -174,6 +174,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
   ExpertLoadState load_state = exchange.GetLoadState();
   return {.has_available_worker = exchange.IsWorkerAvailable(),
           .has_busy_worker = exchange.IsWorkerBusy(),
+          .has_awaited_worker = exchange.IsWorkerAwaited(),
           .has_unresponsive_worker = exchange.IsWorkerUnresponsive(),
           .has_failing_experts =
               exchange.IsWorkerFailing() || node_.jobs.GetSessions().HasClientWithoutModel(),

@@ -216,6 +216,8 @@ struct ClusterStatus {
   MachineSet full_disks;              // Both as in LinkState.
   MachineSet stalled_disks;
   bool has_capacity_failure = false;  // A step since the latest commit has failed with kNoCapacity.
+  MachineSet attached_workers;        // Members that have a worker, whether it serves or not.
+  MachineSet awaited_workers;         // Those of `absent_workers` that are only in a long call.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
@@ -223,7 +225,8 @@ struct ClusterStatus {
                  layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
                  etcd_answer_age_seconds, model_groups, failing_hosts, full_disks, stalled_disks,
                  has_capacity_failure, skipped_step_count, sole_holders, placement_wait,
-                 non_durable_steps, absent_machines, setting_overrides, load_step_count)
+                 non_durable_steps, absent_machines, setting_overrides, load_step_count,
+                 attached_workers, awaited_workers)
 };
 
 }  // namespace hulmesh

@@ -53,6 +53,7 @@ struct LinkState {
   bool has_resigned = false;  // The machine should not be the root; see Leadership::HasResigned.
   bool has_available_worker = false;
   bool has_busy_worker = false;          // It is not available, but may answer a token.
+  bool has_awaited_worker = false;       // It is busy only with a call that its steps await.
   bool has_unresponsive_worker = false;  // Its reply is overdue. It only steers tokens.
   bool has_failing_experts = false;      // Its worker keeps raising, or a client has no model.
   bool has_full_disk = false;            // It has refused a copy, and still lacks the space.
@@ -73,10 +74,10 @@ struct LinkState {
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   // LinkStateDatabase relies on the order of the first four.
   HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
-                 has_busy_worker, has_unresponsive_worker, has_failing_experts, has_full_disk,
-                 has_stalled_disk, silent_ports, suspected_ports, held_down_ports, probation_ports,
-                 unresponsive_ports, slow_backlog_ports, capacities, forwarding_capacity,
-                 compute_load, loss_epochs, host, fenced_hosts)
+                 has_busy_worker, has_awaited_worker, has_unresponsive_worker, has_failing_experts,
+                 has_full_disk, has_stalled_disk, silent_ports, suspected_ports, held_down_ports,
+                 probation_ports, unresponsive_ports, slow_backlog_ports, capacities,
+                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

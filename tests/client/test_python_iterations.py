@@ -271,6 +271,31 @@ def test_returning_rank_does_not_commit_an_iteration_again(cluster, request, is_
         assert repeat_iteration(functools.partial(paused.call, try_iteration), 2) is None
 
 
+@pytest.mark.parametrize("is_peer_restarted", [False, True])
+def test_only_all_ranks_together_repeat_the_iterations_of_a_lost_peer(is_peer_restarted):  # JB572
+    with start_small_cluster("2x2x1", allow_faults=True) as own:
+        with ClientProcess(own, [1], world=[0, 1]) as peer:
+            with own.connect([0], world=[0, 1]) as client:
+                peer.start_call(commit_iteration, 4)
+                assert commit_iteration(client, 4) == peer.wait_for_call()
+                peer.pause()
+                own.inject_fault("kill", machine=1)
+                wait_for_member_count(own, 3)
+            peer.kill()
+        with own.connect([0], world=[0, 1]) as client:
+            if not is_peer_restarted:
+                assert try_iteration(client, 0) == 5
+                assert try_iteration(client, 5) is None
+                return
+            with pytest.raises(hulmesh.IterationFailed) as caught:
+                commit_iteration(client, 2)
+            assert caught.value.next_index == 2
+        own.inject_fault("restart", machine=1)
+        wait_for_member_count(own, 4)
+        with own.connect([0], world=[0, 1]) as client, own.connect([1], world=[0, 1]) as peer:
+            assert_iteration_commits([client, peer], 2, allow_lost_ranks=True)
+
+
 def test_committed_index_is_rejected_until_all_clients_have_restarted(cluster):
     for _ in range(2):
         with (

@@ -73,9 +73,19 @@ def test_two_launches_commit_no_iteration_together(connect_pair, first_variables
     [
         (ONE_AGENT, {"TORCHELASTIC_ERROR_FILE": "/logs/none_a/attempt_0/1/error.json"}),
         (TWO_AGENTS | {"TORCHELASTIC_RUN_ID": "run"}, {"TORCHELASTIC_RESTART_COUNT": "1"}),
+        (  # JB576
+            ONE_AGENT | {"TORCHELASTIC_RUN_ID": "run", "WORLD_SIZE": "1"},
+            {"TORCHELASTIC_RESTART_COUNT": "1"},
+        ),
         (ONE_AGENT | {"HULMESH_LAUNCH_ID": "run"}, {"TORCHELASTIC_RUN_ID": "other"}),
     ],
 )
 def test_ranks_of_one_launch_fail_no_step(connect_pair, first_variables, second_variables):
     steps = [client.submit({}) for client in connect_pair(first_variables, second_variables)]
     assert len({step.result().step for step in steps}) == 1
+
+
+def test_timeout_names_the_launch_id_if_a_rank_has_never_connected(connect_pair):  # JB576
+    client, _ = connect_pair({"HULMESH_LAUNCH_ID": "old"}, {"HULMESH_LAUNCH_ID": "new"})
+    with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have never connected .* launch id"):
+        client.exchange({}, timeout=4)

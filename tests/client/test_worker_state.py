@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import hulmesh
+from client_process import ClientProcess
 from faulty_workers import (
     FAULTY_RANK,
     LOAD_OPTIONS,
@@ -221,6 +222,85 @@ def test_dead_replica_gives_refusals_beside_another_model():
         result = client.exchange(batches, allow_refused=True)
         assert_refuses_only(result[0], batches[0], [1], run_scaling_expert)
         wait_until(lambda: cluster.get_status()["unhosted_experts"] == [1])
+
+
+@pytest.mark.parametrize("data_threads", [1, 2])
+def test_long_call_leaves_experts_hosted_until_its_step_is_cancelled(data_threads):  # OP573
+    with (
+        start_workers(data_threads=data_threads) as (cluster, _, expert),
+        cluster.connect() as client,
+    ):
+        for _ in range(20):
+            exchange_and_check(client)
+        expert.fault = "block"
+        step = client.submit(make_batches(client, 16), timeout=100)
+        wait_for_absent_workers(cluster, [FAULTY_RANK])
+        assert cluster.get_status()["unhosted_experts"] == []
+        step.cancel()
+        experts = sorted(list_expert_sets(client)[FAULTY_RANK])
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == experts)
+
+
+@pytest.mark.parametrize("has_recovered", [True, False])
+def test_failing_worker_without_experts_gets_a_probation(has_recovered):  # PL571
+    with start_workers(rebalance_slots=24) as (cluster, _, expert), cluster.connect() as client:
+        expert.fault = "raise"
+
+        def is_listed():
+            client.exchange(make_batches(client, 64), allow_refused=True)
+            return cluster.get_status()["absent_workers"] == [FAULTY_RANK]
+
+        wait_until(is_listed)
+        client.apply_placement([*range(16), -1, -1, -1, -1, -1, -1, -1, -1], timeout=30)
+        expert.is_entered.clear()
+        if has_recovered:
+            expert.recover()
+
+        def has_had_probation():
+            exchange_and_check(client)
+            experts = list_expert_sets(client)
+            if has_recovered:
+                return experts[FAULTY_RANK] and not cluster.get_status()["absent_workers"]
+            assert len(set().union(*experts[:FAULTY_RANK])) == 16
+            return expert.is_entered.is_set()
+
+        wait_until(has_had_probation)
+
+
+def run_empty_dispatch(client):
+    combine_slot_terms(client, client.dispatch({}, label=0))
+
+
+def test_job_of_a_crashed_launch_needs_no_workers():  # OP575
+    with (
+        start_small_cluster("3x1x1", expert_mode="client", allow_faults=True) as cluster,
+        ThreadPoolExecutor() as executor,
+        contextlib.ExitStack() as cleanup,
+    ):
+
+        def run_step(client):
+            combine_slot_terms(client, client.dispatch(make_batches(client, 8), label=0))
+
+        options = {"world": [0, 1, 2], "model_id": "v1"}
+        with ClientProcess(cluster, [1], launch_id="first", **options) as process:
+            with cluster.connect([0, 2], launch_id="first", **options) as client:
+                process.start_call(run_empty_dispatch)
+                run_step(client)
+                process.wait_for_call()
+                process.pause()
+                cluster.inject_fault("kill", machine=1)
+                wait_for_member_count(cluster, 2)
+            process.kill()
+        cluster.inject_fault("restart", machine=1)
+        wait_for_member_count(cluster, 3)
+        clients = [
+            cleanup.enter_context(cluster.connect(ranks, launch_id="second", **options))
+            for ranks in ([0, 2], [1])
+        ]
+        list(executor.map(run_step, clients))
+        status = cluster.get_status()
+        assert [job["lost_ranks"] for job in status["jobs"]] == [[0, 1, 2], []]
+        assert status["unhosted_experts"] == []
 
 
 @pytest.mark.xfail(strict=True, reason="PL660: a worker's state is not kept for each expert")

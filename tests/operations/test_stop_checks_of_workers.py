@@ -39,6 +39,23 @@ def test_faulty_worker_makes_its_other_replica_the_last_host(create_hosts, fault
         hosts.assert_refused("b", LAST_HOST, "down", "--if-safe")
 
 
+@pytest.mark.parametrize("fault", ["block", "raise"])
+def test_faulty_worker_can_be_the_last_host(create_hosts, fault):  # OP574
+    hosts = create_hosts("--replicas=2", "--expert-mode=client")
+    run_in_parallel(hosts.start, hosts.options)
+    expert = FaultyExpert()
+    with (
+        connect_worker(hosts, 0, expert_fn=expert) as worker,
+        connect_worker(hosts, 2) as client,
+        expert,
+    ):
+        with connect_worker(hosts, 1):
+            hosts.wait_until_healthy()
+            cause_hidden_fault(hosts.get_status, worker, expert, client, fault)
+        wait_until(lambda: hosts.get_status()["absent_workers"] == [0, 1])
+        hosts.assert_refused("a", LAST_HOST, "down", "--if-safe")
+
+
 def test_model_with_fewer_experts_keeps_its_last_hosts(create_hosts, tmp_path):
     slots = [*range(8), 0, 1, -1, -1, 2, 3, -1, -1]
     (tmp_path / "placement.json").write_text(json.dumps({"physical_to_logical_map": [slots]}))

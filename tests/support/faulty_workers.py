@@ -33,6 +33,7 @@ class FaultyExpert:
 
     def __call__(self, layer, expert, rows):
         if self.fault == "raise":
+            self.is_entered.set()
             raise RuntimeError(f"device error in expert={expert}")
         if self.fault == "block":
             self.is_entered.set()

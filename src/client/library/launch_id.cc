@@ -31,7 +31,9 @@ std::string FindLaunchId() {
   if (run_id == "none") run_id = agent_count == "1" ? FindAgentDirectoryName() : "";
   // Several agents count their restarts separately. All stop their processes before any restarts.
   const std::string restart_count = GetVariable("TORCHELASTIC_RESTART_COUNT");
-  const bool has_restarted = agent_count == "1" && !restart_count.empty() && restart_count != "0";
+  // The peers of an agent's only process belong to other agents, which have not restarted.
+  const bool has_restarted = agent_count == "1" && GetVariable("WORLD_SIZE") != "1" &&
+                             !restart_count.empty() && restart_count != "0";
   return has_restarted && !run_id.empty() ? fmt::format("{} restart {}", run_id, restart_count)
                                           : run_id;
 }

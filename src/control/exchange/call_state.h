@@ -27,6 +27,9 @@ struct SourceState {
 struct WorkerHealth {
   bool has_model = true;
   bool is_failing = false;
+  std::uint64_t report_count = 0;  // Of ExpertStates. Each further failed batch sends one.
+
+  bool operator==(const WorkerHealth&) const = default;
 };
 
 // The worker's progress with registry.placements.GetRequiredExperts.

@@ -7,6 +7,8 @@ namespace {
 constexpr auto kFaultyWorkerTimeout = std::chrono::seconds(10);
 constexpr Duration kMinReloadDelay = std::chrono::seconds(1);
 constexpr Duration kMaxReloadDelay = std::chrono::minutes(1);
+constexpr Duration kMinProbationDelay = std::chrono::seconds(10);
+constexpr Duration kMaxProbationDelay = std::chrono::hours(1);
 
 }  // namespace
 
@@ -28,7 +30,7 @@ void WorkerManager::SetWorker(ConnectionId connection) {
 
 void WorkerManager::DetachWorker() {
   is_paused_ = false;
-  health_ = {};
+  SetWorkerHealth({});
   fault_time_ = kNever;
   if (worker_) detached_worker_ = std::exchange(worker_, std::nullopt);
 }
@@ -41,6 +43,13 @@ WorkerManager::Worker* WorkerManager::FindWorker(ConnectionId connection) {
 void WorkerManager::SetWorkerPaused(bool is_paused) {
   is_paused_ = is_paused;
   UpdateFaultTime();
+}
+
+void WorkerManager::SetWorkerHealth(const WorkerHealth& health) {
+  if (std::exchange(health_, health) == health) return;
+  is_on_probation_ = false;
+  probation_time_ = kNever;
+  if (!health.is_failing) probation_delay_ = {};
 }
 
 void WorkerManager::HandleConnectionClosed(ConnectionId connection) {
@@ -77,7 +86,7 @@ const char* WorkerManager::DescribeFault() const {
   if (is_paused_) return "silent";
   if (!health_.has_model) return "without a model";
   if (IsBlocked()) return "blocked in an expert call";
-  return health_.is_failing ? "raising in each expert call" : nullptr;
+  return health_.is_failing && !is_on_probation_ ? "raising in each expert call" : nullptr;
 }
 
 void WorkerManager::UpdateFaultTime() {
@@ -86,10 +95,17 @@ void WorkerManager::UpdateFaultTime() {
 
 bool WorkerManager::IsWorkerAvailable() const {
   return context_.config.expert_mode == ExpertMode::kBuiltin ||
-         (CanAnswer() && !health_.is_failing);
+         (CanAnswer() && (!health_.is_failing || is_on_probation_));
 }
 
 bool WorkerManager::IsWorkerBusy() const { return worker_ && !IsPaused() && !IsWorkerAvailable(); }
+
+bool WorkerManager::IsWorkerAwaited() const {
+  return worker_ && IsBlocked() && !IsPaused() && worker_->loader.HoldsCurrentExperts() &&
+         !health_.is_failing &&
+         std::ranges::none_of(context_.shards.GetStatuses(),
+                              &shard_event::ShardStatus::is_worker_abandoned);
+}
 
 ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts) const {
   // The root must know that the worker is gone when it decides on the Switch.
@@ -180,7 +196,21 @@ void WorkerManager::RepeatFailedLoad() {
   }
 }
 
+void WorkerManager::UpdateProbation() {
+  if (!health_.is_failing || is_on_probation_) return;
+  if (context_.registry.placements.GetCurrent().placement->GetAllHosts().Contains(
+          context_.machine)) {
+    probation_time_ = kNever;
+  } else if (probation_time_ == kNever) {
+    probation_delay_ = std::clamp(2 * probation_delay_, kMinProbationDelay, kMaxProbationDelay);
+    probation_time_ = context_.now + probation_delay_;
+  } else {
+    is_on_probation_ = context_.now >= probation_time_;
+  }
+}
+
 void WorkerManager::Poll() {
+  UpdateProbation();
   UpdateFaultTime();
   RepeatFailedLoad();
   if (!worker_ || !HasPendingLoad()) return;

@@ -17,12 +17,13 @@ class WorkerManager {
   // These have the contracts of the Exchange methods.
   void SetWorker(ConnectionId connection);
   void SetWorkerPaused(bool is_paused);
-  void SetWorkerHealth(const WorkerHealth& health) { health_ = health; }
+  void SetWorkerHealth(const WorkerHealth& health);
   void HandleConnectionClosed(ConnectionId connection);
   void HandleRegistryChanged();
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
   [[nodiscard]] bool IsWorkerAvailable() const;
   [[nodiscard]] bool IsWorkerBusy() const;
+  [[nodiscard]] bool IsWorkerAwaited() const;
   [[nodiscard]] bool IsWorkerFailing() const { return health_.is_failing && CanAnswer(); }
   // `absent_hosts` are the other machines whose workers do not serve.
   [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& absent_hosts) const;
@@ -53,6 +54,9 @@ class WorkerManager {
   void UpdateFaultTime();
   // Repeats a failed load of the placement in use, which no change of the placement may follow.
   void RepeatFailedLoad();
+  // Only tokens can show that a failing worker has recovered, and one without experts gets none. So
+  // after a delay it is on probation: available, but still reported as failing.
+  void UpdateProbation();
   [[nodiscard]] WorkerSnapshot MakeSnapshot() const;
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.
@@ -67,7 +71,10 @@ class WorkerManager {
   std::optional<Worker> detached_worker_;
   bool is_paused_ = false;
   WorkerHealth health_;
-  Time fault_time_ = kNever;  // Since when DescribeFault has had a result.
+  Time fault_time_ = kNever;    // Since when DescribeFault has had a result.
+  Duration probation_delay_{};  // Doubles until a call succeeds.
+  Time probation_time_ = kNever;
+  bool is_on_probation_ = false;
   bool has_had_worker_ = false;
   std::uint64_t snapshot_version_ = 0;
   std::uint64_t withdrawal_count_ = 0;  // As in WorkerSnapshot.

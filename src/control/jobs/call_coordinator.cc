@@ -30,13 +30,18 @@ bool HasAbsentClient(const Job& job) {
 std::optional<Failure> FindIterationFailure(const JobTable& jobs, const Job& job,
                                             const CallShape& shape, const MachineSet& ranks) {
   if (shape.role == CallRole::kOrdinary) return std::nullopt;
-  if (const std::uint64_t next_index = jobs.iterations.GetNextIndex(job);
+  const bool has_required_ranks = ranks.GetCount() >= shape.min_rank_count;
+  const bool is_entry = shape.role == CallRole::kIterationEntry;
+  if (const std::uint64_t next_index = is_entry && has_required_ranks && ranks != job.GetWorld()
+                                           ? jobs.iterations.GetNextIndexWithLostRanks(job)
+                                           : jobs.iterations.GetNextIndex(job);
       shape.label < next_index) {
     return Failure{FailureCode::kOutdatedIteration,
                    fmt::format("the job has already committed iteration {}", next_index - 1),
                    next_index};
   }
-  if (ranks.GetCount() >= shape.min_rank_count) return std::nullopt;
+  // The clients end an iteration whose entry lacks a required rank.
+  if (is_entry || has_required_ranks) return std::nullopt;
   return Failure{FailureCode::kRejected,
                  fmt::format("ranks {} were lost, but the iteration needs {} ranks",
                              (job.GetWorld() - ranks).ToString(), shape.min_rank_count)};
@@ -343,6 +348,11 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     // A rank that has never connected is late only once, like a paused one. It can still join.
     const RanksLost loss{job.id, MachineRanges(job.GetRanks(RankStatus::kAwaited))};
     const bool has_awaited_rank = !job.GetRanks(RankStatus::kAwaited).IsEmpty();
+    if (has_awaited_rank && diagnosis.code == FailureCode::kTimeout) {
+      diagnosis.message +=
+          fmt::format("; ranks {} have never connected with this world, group_name and launch id",
+                      job.GetRanks(RankStatus::kAwaited).ToString());
+    }
     ProposeFailure(job, call.layer, std::move(diagnosis), false);
     if (has_awaited_rank) proposal_.AddEntry(loss);
     return true;

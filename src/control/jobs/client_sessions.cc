@@ -126,6 +126,7 @@ void ClientSessions::HandleMessage(ConnectionId connection, const ModelState& me
 void ClientSessions::HandleMessage(ConnectionId connection, const ExpertState& message) {
   WorkerHealth& health = sessions_.at(connection).health;
   health.is_failing = message.is_failing;
+  ++health.report_count;
   if (connection == worker_) exchange_.SetWorkerHealth(health);
 }
 

@@ -20,6 +20,7 @@ LinkState MakeUnknownState(MachineId machine) {
 LinkState SelectLinkFields(LinkState state) {
   state.host.generation = 0;
   state.has_available_worker = state.has_busy_worker = state.has_unresponsive_worker = false;
+  state.has_awaited_worker = false;
   state.has_failing_experts = state.has_full_disk = state.has_stalled_disk = false;
   state.unresponsive_ports = state.slow_backlog_ports = 0;
   state.compute_load = {};

@@ -18,6 +18,7 @@ namespace hulmesh {
 struct LocalFacts {
   bool has_available_worker = false;  // Always true with built-in experts.
   bool has_busy_worker = false;       // As in LinkState.
+  bool has_awaited_worker = false;
   bool has_unresponsive_worker = false;
   bool has_failing_experts = false;
   bool has_full_disk = false;

@@ -78,6 +78,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
   LinkState local{.has_resigned = has_resigned,
                   .has_available_worker = facts.has_available_worker,
                   .has_busy_worker = facts.has_busy_worker,
+                  .has_awaited_worker = facts.has_awaited_worker,
                   .has_unresponsive_worker = facts.has_unresponsive_worker && may_report_worker,
                   .has_failing_experts = facts.has_failing_experts,
                   .has_full_disk = facts.has_full_disk,

@@ -92,7 +92,10 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
       .required_hosts = registry.placements.GetRequiredHosts(),
       .cluster_id = state.cluster_id,
       .absent_machines = state.GetAbsentMachines(),
-      .setting_overrides = registry.setting_overrides};
+      .setting_overrides = registry.setting_overrides,
+      .attached_workers = registry.workers.GetAttachedMachines() & state.view.members,
+      .awaited_workers =
+          state.link_states.SelectMachines(state.view.members, &LinkState::has_awaited_worker)};
   for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
     status.skipped_step_count += range.end - range.begin;
   for (const ModelHosts& model : ListRequiredModels(registry)) {

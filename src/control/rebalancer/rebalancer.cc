@@ -486,6 +486,9 @@ void Rebalancer::RequestNextChange(Time now) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
     KeepLastHosts(hosts, groups, next);
+    // A worker on probation gets only further replicas.
+    if (!(state_.failing_hosts & constraints.available_hosts).IsEmpty())
+      KeepLastHosts(hosts, std::array{constraints.available_hosts - state_.failing_hosts}, next);
     if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
     rows[layer] = MakePlacementRow(next, machine_count);

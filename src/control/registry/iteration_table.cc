@@ -10,13 +10,20 @@ namespace hulmesh {
 void IterationTable::Record::AdvanceToJob(JobId id) {
   if (id <= job) return;
   job = id;
-  earlier_next_index = std::max(earlier_next_index, std::exchange(next_index, 0));
+  // A job that has committed a lower index has restarted from a checkpoint.
+  if (next_index > 0) earlier_next_index = std::exchange(next_index, 0);
 }
 
 std::uint64_t IterationTable::GetNextIndex(const Job& job) const {
   const auto record = std::ranges::find(records_, job.group, &Record::group);
   if (record == records_.end() || job.id > record->job) return 0;
   return job.id == record->job ? record->next_index : record->earlier_next_index;
+}
+
+std::uint64_t IterationTable::GetNextIndexWithLostRanks(const Job& job) const {
+  const auto record = std::ranges::find(records_, job.group, &Record::group);
+  if (record == records_.end() || job.id <= record->job) return GetNextIndex(job);
+  return record->next_index > 0 ? record->next_index : record->earlier_next_index;
 }
 
 void IterationTable::AddCommit(const Job& job, std::uint64_t index, const std::vector<Job>& jobs) {

@@ -11,6 +11,9 @@ class IterationTable {
  public:
   // Returns the lowest iteration that `job` may commit.
   [[nodiscard]] std::uint64_t GetNextIndex(const Job& job) const;
+  // The same for an iteration that begins without some ranks. Their clients may be alive in an
+  // earlier job, so only all ranks together may repeat that job's iterations.
+  [[nodiscard]] std::uint64_t GetNextIndexWithLostRanks(const Job& job) const;
 
   void AddCommit(const Job& job, std::uint64_t index, const std::vector<Job>& jobs);
   // A new job may begin at any iteration, unless a client of the group's earlier jobs enters it.
@@ -22,7 +25,7 @@ class IterationTable {
     std::uint64_t group = 0;
     JobId job = 0;
     std::uint64_t next_index = 0;          // Of `job`.
-    std::uint64_t earlier_next_index = 0;  // The highest of the group's earlier jobs.
+    std::uint64_t earlier_next_index = 0;  // Of the group's latest earlier job with a commit.
     HULMESH_FIELDS(group, job, next_index, earlier_next_index)
 
     void AdvanceToJob(JobId id);

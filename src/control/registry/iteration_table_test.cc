@@ -21,6 +21,20 @@ TEST(IterationTableTest, BindsANewJobOnlyOnceAClientOfAnEarlierOneReturns) {
   EXPECT_EQ(table.GetNextIndex(second), 6);
 }
 
+TEST(IterationTableTest, BindsANewJobToTheLatestJobThatHasCommitted) {  // JB577
+  const Job first{.id = 1, .group = 7};
+  const Job second{.id = 2, .group = 7};
+  const Job third{.id = 3, .group = 7};
+  IterationTable table;
+  table.AddCommit(first, 9, {first});
+  EXPECT_EQ(table.GetNextIndexWithLostRanks(second), 10);
+  table.AddCommit(second, 5, {second});
+  EXPECT_EQ(table.GetNextIndexWithLostRanks(second), 6);
+  EXPECT_EQ(table.GetNextIndexWithLostRanks(third), 6);
+  table.AddReturningClient(third);
+  EXPECT_EQ(table.GetNextIndex(third), 6);
+}
+
 TEST(IterationTableTest, KeepsTheIndexOfARunningJobAtItsLimit) {
   const Job running{.id = 1, .group = 1};
   IterationTable table;

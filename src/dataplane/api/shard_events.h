@@ -76,6 +76,7 @@ struct ShardStatus {
   // No open request needs an expert that was withdrawn up to this count, and no later one will.
   std::uint64_t drained_withdrawal_count = 0;
   ConnectionId busy_worker = 0;         // It is in an expert call that is blocked or has timed out.
+  bool is_worker_abandoned = false;     // Requests of `busy_worker` were cancelled or timed out.
   bool is_worker_unresponsive = false;  // It has open requests, and has been unusually silent.
   bool has_step_in_flight = false;
 

@@ -26,12 +26,15 @@ class ExpertHost {
   // Throws CorruptData.
   void HandleReply(ConnectionId connection, const ExpertReply& reply);
   void HandleExpertCallsEnded(ConnectionId connection);
-  // These three return fields of the ShardStatus.
+  // These four return fields of the ShardStatus.
   [[nodiscard]] std::uint64_t GetDrainedWithdrawalCount() const {
     return drained_withdrawal_count_;
   }
   [[nodiscard]] ConnectionId GetBusyWorker() const {
     return busy_reply_count_ > 0 || monitor_.IsBlocked() ? latest_connection_ : 0;
+  }
+  [[nodiscard]] bool IsWorkerAbandoned() const {
+    return busy_reply_count_ > 0 || (monitor_.IsBlocked() && monitor_.HasAbandonedRequests());
   }
   [[nodiscard]] bool IsWorkerUnresponsive() const {
     return GetWorker().connection != 0 && monitor_.IsUnresponsive();

@@ -21,7 +21,7 @@ void WorkerMonitor::HandleRequest(std::size_t open_count, Time now) {
 void WorkerMonitor::HandleReply(std::size_t open_count, Time now) {
   const bool is_late = std::exchange(is_unresponsive_, false);
   abandoned_silence_start_ = kNever;
-  is_blocked_ = false;
+  is_blocked_ = has_abandoned_requests_ = false;
   if (silence_start_ != kNever) {
     // One late call is a pause, but two in a row are the worker's new speed.
     if (!is_late || was_late_) {
@@ -40,10 +40,12 @@ void WorkerMonitor::HandleReply(std::size_t open_count, Time now) {
 
 void WorkerMonitor::HandleProgress(std::size_t open_count, Time now) {
   abandoned_silence_start_ = kNever;
+  has_abandoned_requests_ = false;
   if (is_unresponsive_) HandleReply(open_count, now);
 }
 
 bool WorkerMonitor::AbandonRequests() {
+  has_abandoned_requests_ |= silence_start_ != kNever;
   if (abandoned_silence_start_ != kNever) return false;
   abandoned_silence_start_ = silence_start_;
   return silence_start_ != kNever;

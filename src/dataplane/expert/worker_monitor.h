@@ -7,7 +7,7 @@
 namespace hulmesh {
 
 // Notices a worker that has open requests, and has been silent for much longer than it recently
-// needed for as many. One that stays silent after the node has stopped waiting for it is blocked.
+// needed for as many. One that stays silent after that, or after a cancellation, is blocked.
 // See journal/hedging.md and journal/worker-state.md.
 class WorkerMonitor {
  public:
@@ -28,6 +28,8 @@ class WorkerMonitor {
   [[nodiscard]] bool IsUnresponsive() const { return is_unresponsive_; }
   // Implies IsUnresponsive.
   [[nodiscard]] bool IsBlocked() const { return is_blocked_; }
+  // True if requests have been cancelled since the worker's latest progress.
+  [[nodiscard]] bool HasAbandonedRequests() const { return has_abandoned_requests_; }
 
  private:
   [[nodiscard]] Time GetReplyDeadline() const;
@@ -37,8 +39,9 @@ class WorkerMonitor {
   bool was_idle_ = true;         // Before that silence.
   std::size_t open_count_ = 0;
   bool is_unresponsive_ = false;
-  Time abandoned_silence_start_ = kNever;  // Its requests were hedged or cancelled.
+  Time abandoned_silence_start_ = kNever;  // Its requests are overdue or cancelled.
   bool is_blocked_ = false;
+  bool has_abandoned_requests_ = false;
   bool was_late_ = false;  // With its previous call.
   DecayingMaximum usual_silence_;
   std::size_t usual_open_count_ = 0;  // The largest recent one; it decays with `usual_silence_`.

@@ -138,6 +138,7 @@ bool DataShard::HasUrgentEvents() const {
          expert_host_.GetDrainedWithdrawalCount() != reported_status_.drained_withdrawal_count ||
          context_.snapshot->worker_version != reported_status_.worker_version ||
          expert_host_.GetBusyWorker() != reported_status_.busy_worker ||
+         expert_host_.IsWorkerAbandoned() != reported_status_.is_worker_abandoned ||
          expert_host_.IsWorkerUnresponsive() != reported_status_.is_worker_unresponsive ||
          (active_sources_.GetSources().empty() &&
           context_.snapshot->placement->version != reported_status_.oldest_placement_version);
@@ -172,6 +173,7 @@ shard_event::ShardStatus DataShard::MakeStatus() {
       .worker_version = context_.snapshot->worker_version,
       .drained_withdrawal_count = expert_host_.GetDrainedWithdrawalCount(),
       .busy_worker = expert_host_.GetBusyWorker(),
+      .is_worker_abandoned = expert_host_.IsWorkerAbandoned(),
       .is_worker_unresponsive = expert_host_.IsWorkerUnresponsive(),
       .has_step_in_flight = HasStepInFlight()};
   if (!may_use_old_placement_) return status;

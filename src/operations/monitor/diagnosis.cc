@@ -78,19 +78,22 @@ std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const Cl
 
 }  // namespace
 
-std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
-  std::vector<MachineSet> host_sets;
+std::vector<HostGroup> ListExpertHostSets(const ClusterStatus& status) {
+  std::vector<HostGroup> host_sets;
   bool are_workers_used = !status.available_workers.IsEmpty();
   for (const JobStatus& job : status.jobs) {
     if (!job.two_call_ranks.IsEmpty()) {
-      host_sets.push_back(job.two_call_ranks & (status.members - status.failing_hosts));
-    } else if (job.has_started || job.next_index > 0) {
-      // A client that only fixes the placement makes no call.
+      const MachineSet ranks = job.two_call_ranks & status.members;
+      host_sets.push_back({ranks, ranks - status.failing_hosts});
+    } else if (job.lost_ranks != job.world && (job.has_started || job.next_index > 0)) {
+      // Neither a crashed launch nor a client that only fixes the placement makes a call.
       are_workers_used = true;
     }
   }
-  if (host_sets.empty() || are_workers_used)
-    host_sets.push_back(status.members - status.absent_workers);
+  if (host_sets.empty() || are_workers_used) {
+    const MachineSet hosts = status.members - status.absent_workers;
+    host_sets.push_back({hosts | status.attached_workers, hosts});
+  }
   return host_sets;
 }
 
@@ -103,10 +106,13 @@ MachineSet FindLateWorkers(const ClusterStatus& status) {
 std::set<int> FindUnservedExperts(const ClusterConfig& config, const ClusterStatus& status) {
   std::set<int> experts;
   const auto output = std::inserter(experts, experts.end());
-  for (const MachineSet& hosts : ListExpertHostSets(status))
-    std::ranges::copy(FindUnhostedExperts(config, hosts), output);
-  for (const HostGroup& model : status.model_groups)
-    std::ranges::copy(FindLostExperts(config, model), output);
+  const auto add_lost_experts = [&](HostGroup group) {
+    group.serving_hosts = group.serving_hosts | (group.machines & status.awaited_workers);
+    std::ranges::copy(FindLostExperts(config, group), output);
+  };
+  for (const HostGroup& hosts : ListExpertHostSets(status))
+    add_lost_experts({hosts.machines, hosts.serving_hosts, /*needs_all_experts=*/true});
+  std::ranges::for_each(status.model_groups, add_lost_experts);
   return experts;
 }
 

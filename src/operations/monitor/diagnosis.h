@@ -15,15 +15,15 @@ namespace hulmesh {
   return link.is_live && link.measured_fraction < 1;
 }
 
-// Returns the sets of machines of which each must host all experts: the serving ranks of each
-// two-call job, and the members whose worker serves, unless only two-call jobs use the cluster.
-[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status);
+// Returns the groups of members of which each must host all experts: the connected ranks of each
+// two-call job, and the workers, unless only two-call jobs use the cluster.
+[[nodiscard]] std::vector<HostGroup> ListExpertHostSets(const ClusterStatus& status);
 
 // Returns the workers for which stuck steps wait. They may never answer.
 [[nodiscard]] MachineSet FindLateWorkers(const ClusterStatus& status);
 
 // Returns the experts that one of ListExpertHostSets or of ClusterStatus::model_groups needs, and
-// lacks.
+// lacks. A worker whose steps wait for its long call counts, since no token of it is refused.
 [[nodiscard]] std::set<int> FindUnservedExperts(const ClusterConfig& config,
                                                 const ClusterStatus& status);
 

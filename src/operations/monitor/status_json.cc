@@ -204,8 +204,8 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
   std::set<int> under_replicated_experts;
-  for (const MachineSet& hosts : ListExpertHostSets(status)) {
-    for (const int expert : FindUnderReplicatedExperts(config, hosts))
+  for (const HostGroup& hosts : ListExpertHostSets(status)) {
+    for (const int expert : FindUnderReplicatedExperts(config, hosts.serving_hosts))
       under_replicated_experts.insert(expert);
   }
   const std::optional<std::string> storage_error = DescribeStorageError(config, status);

@@ -14,17 +14,20 @@ namespace hulmesh {
 namespace {
 
 // Returns the experts that have a host now, and have none among `remaining`. A worker does not
-// compute for a two-call job, nor the reverse, so each set of hosts counts by itself.
+// compute for a two-call job, nor the reverse, so each set of hosts counts by itself. A worker
+// that does not serve may recover or not, so it can be a last host, but replaces no other.
 std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
                                     const MachineSet& remaining) {
-  std::vector<MachineSet> host_sets = ListExpertHostSets(status);
-  for (const HostGroup& model : status.model_groups) host_sets.push_back(model.serving_hosts);
-  host_sets.push_back(status.members);  // For the workers and ranks that have not connected yet.
-  const MachineSet late_workers = FindLateWorkers(status);
+  std::vector<HostGroup> host_sets = ListExpertHostSets(status);
+  for (const HostGroup& model : status.model_groups)
+    host_sets.push_back({model.machines & status.attached_workers, model.serving_hosts});
+  // For the workers and ranks that have not connected yet.
+  host_sets.push_back({status.members, status.members});
+  const MachineSet reliable_hosts = remaining - FindLateWorkers(status) - status.failing_hosts;
   std::set<int> experts;
-  for (const MachineSet& hosts : host_sets) {
+  for (const HostGroup& hosts : host_sets) {
     std::ranges::copy(
-        FindLostExperts(config, {hosts - remaining, (hosts & remaining) - late_workers}),
+        FindLostExperts(config, {hosts.machines - remaining, hosts.serving_hosts & reliable_hosts}),
         std::inserter(experts, experts.end()));
   }
   return experts;
