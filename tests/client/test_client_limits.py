@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import threading
 import time
 
 import numpy as np
@@ -10,11 +11,12 @@ import pytest
 
 import hulmesh
 from client_process import ClientProcess
-from memory_limits import create_control_group, limit_process_memory
+from memory_limits import create_control_group, limit_process_memory, list_node_processes
 from python_support import assert_results_equal, make_batch, run_script, start_small_cluster
 
 FLAGS = {"hidden": 4096, "experts": 8, "expert_mode": "client", "data_threads": 1, "fsync": False}
 EXPERT_CALLS = []  # The row count of each, in the worker's process.
+MAY_RETURN = threading.Event()  # Also in that process.
 
 
 def run_slow_expert(layer, expert, rows):
@@ -85,6 +87,41 @@ def test_worker_does_not_divide_its_own_limit_among_the_machines(has_control_gro
         result = client.exchange(batches)
         assert_results_equal(result, batches, expert_fn=lambda layer, expert, rows: rows)
         assert worker.call(get_largest_call) > 800
+
+
+def run_blocking_expert(layer, expert, rows):
+    if expert == 0:
+        MAY_RETURN.wait()
+    return rows
+
+
+def release_expert(client):
+    MAY_RETURN.set()
+
+
+@pytest.mark.parametrize("limits_node", [False, True])
+def test_requests_in_long_calls_stop_no_other_job(limits_node):
+    with (
+        start_small_cluster("2x2x1", **FLAGS | {"top_k": 1}) as cluster,
+        ClientProcess(cluster, [0], expert_fn=run_blocking_expert, expert_concurrency=64) as worker,
+        cluster.connect([2], timeout=300) as large_client,
+        cluster.connect([3], timeout=60) as small_client,
+    ):
+        x, topk_idx, weights = make_batch(large_client.settings, 1500)
+        large_step = large_client.submit({2: (x, np.zeros_like(topk_idx), weights)})
+        try:
+            time.sleep(2)  # The worker collects 12 MiB of rows.
+            if limits_node:
+                limit_process_memory(list_node_processes(cluster)[0], 48)
+            else:
+                limit_process_memory(worker.pid, 96)
+            time.sleep(1.5)  # The measurement of the memory expires.
+            batches = {3: (x[:4], np.ones_like(topk_idx[:4]), weights[:4])}
+            result = small_client.exchange(batches)
+            assert_results_equal(result, batches, expert_fn=lambda layer, expert, rows: rows)
+        finally:
+            worker.call(release_expert)
+        large_step.result()
 
 
 def test_outputs_that_fit_no_memory_raise_with_both_sizes():

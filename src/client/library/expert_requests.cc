@@ -7,7 +7,7 @@ namespace hulmesh::internal {
 void RequestRows::AddRow(ByteView row, std::size_t slot_count) {
   rows_.insert(rows_.end(), slot_count, row);
   slot_count_ += slot_count;
-  budget_->AddSlots(slot_count);
+  budget_->AddSlots(*job_slot_count_, slot_count);
 }
 
 void RequestRows::Evict(MemoryPool& pool) {

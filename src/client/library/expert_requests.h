@@ -11,12 +11,15 @@ namespace hulmesh::internal {
 class RequestRows {
  public:
   // `owner` keeps the rows valid. Without one, Evict must precede the end of their validity.
-  // The slots count against `budget` until the destruction.
-  RequestRows(std::shared_ptr<const void> owner, std::shared_ptr<RequestBudget> budget)
-      : budget_(std::move(budget)), owner_(std::move(owner)) {}
+  // The slots count against `budget` and `job_slot_count` until the destruction.
+  RequestRows(std::shared_ptr<const void> owner, std::shared_ptr<RequestBudget> budget,
+              std::shared_ptr<RequestBudget::SlotCount> job_slot_count)
+      : budget_(std::move(budget)),
+        job_slot_count_(std::move(job_slot_count)),
+        owner_(std::move(owner)) {}
   RequestRows(const RequestRows&) = delete;
   RequestRows& operator=(const RequestRows&) = delete;
-  ~RequestRows() { budget_->RemoveSlots(slot_count_); }
+  ~RequestRows() { budget_->RemoveSlots(*job_slot_count_, slot_count_); }
 
   void AddRow(ByteView row, std::size_t slot_count);
   // Moves the rows into memory of `pool`.
@@ -27,6 +30,7 @@ class RequestRows {
 
  private:
   const std::shared_ptr<RequestBudget> budget_;
+  const std::shared_ptr<RequestBudget::SlotCount> job_slot_count_;
   std::size_t slot_count_ = 0;
   std::mutex mutex_;
   std::shared_ptr<const void> owner_;

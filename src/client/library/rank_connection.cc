@@ -206,13 +206,15 @@ void RankConnection::AddWorkerRequest(const ExpertRequest& request) {
   step_size_.AddRequest(request.source, request.call, request.slots);
   if (!has_open_requests_ || expert_requests_.back().GetJob() != request.call.job ||
       expert_requests_.back().GetByteCount() >= kRequestSetBytes) {
-    has_open_requests_ = group_.request_budget->HasSpace();
+    auto job_slot_count = group_.request_budget->AdmitRequests(request.call.job);
+    has_open_requests_ = job_slot_count != nullptr;
     if (!has_open_requests_) {
       ExpertReply reply = MakeRefusal(request);
       reply.lacks_memory = true;
       return stream_->Append(EncodeClientMessage(reply));
     }
-    const auto rows = std::make_shared<RequestRows>(stream_->RetainInput(), group_.request_budget);
+    const auto rows = std::make_shared<RequestRows>(stream_->RetainInput(), group_.request_budget,
+                                                    std::move(job_slot_count));
     shared_rows_.push_back(rows);
     expert_requests_.emplace_back(rows);
   }

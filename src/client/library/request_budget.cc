@@ -27,13 +27,20 @@ RequestBudget::RequestBudget(const ClusterSettings& settings, std::shared_ptr<Me
               std::max(settings.top_k * slot_bytes_, MemoryAdmission::kMinBufferBytes)),
       limit_(memory_, now_, /*sharing_count=*/1) {}
 
-bool RequestBudget::HasSpace() {
-  const std::size_t used_bytes = slot_count_ * slot_bytes_;
-  if (limit_.IsBelowMinimum(used_bytes)) return true;
+std::shared_ptr<RequestBudget::SlotCount> RequestBudget::AdmitRequests(JobId job) {
   const std::lock_guard lock(mutex_);
+  std::erase_if(job_slot_counts_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<SlotCount>& entry = job_slot_counts_[job];
+  std::shared_ptr<SlotCount> job_slot_count = entry.lock();
+  if (job_slot_count == nullptr) entry = job_slot_count = std::make_shared<SlotCount>(0);
+  const std::size_t used_bytes = slot_count_ * slot_bytes_;
+  if (limit_.IsBelowMinimum(used_bytes)) return job_slot_count;
   now_ = ReadClock();
   memory_.ExpireCredits(now_);
-  return limit_.HasSpace(used_bytes);
+  const bool has_space = limit_.HasSpace(used_bytes) ||
+                         limit_.IsBelowMinimum(*job_slot_count * slot_bytes_) ||
+                         limit_.HasSpace(*job_slot_count * slot_bytes_ * job_slot_counts_.size());
+  return has_space ? job_slot_count : nullptr;
 }
 
 }  // namespace hulmesh::internal

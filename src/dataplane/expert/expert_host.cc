@@ -75,15 +75,22 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   const ExpertWork new_work =
       retained_entries_.empty() ? work : SelectSlots(work, ~AttachToRetainedRequests(work), buffer);
   if (new_work.slots.empty()) return;
-  // The row may wait for space in the worker's ring, and the term for its link. The slots of one
-  // token always fit.
-  if (std::cmp_greater_equal(open_slot_count_, context_.config.top_k) &&
-      !request_limit_.HasSpace(open_slot_count_ * 2 * context_.config.GetResultRowBytes())) {
+  if (!HasRequestSpace(work.relay->GetTag().job)) {
     const SlotMask slots = GetSlotMask(new_work.slots);
     return work.relay->AddUnavailableSlots(work.handle, slots, slots,
                                            UnavailableReason::kRowDropped);
   }
   return is_builtin ? RunBuiltinExperts(new_work) : SendRequest(new_work);
+}
+
+// The row may wait for space in the worker's ring, and the term for its link. The slots of one
+// token of each job always fit, and each job can use an equal share of the limit.
+bool ExpertHost::HasRequestSpace(JobId job) {
+  const std::size_t slot_bytes = 2 * context_.config.GetResultRowBytes();
+  if (request_limit_.HasSpace(open_slot_count_ * slot_bytes)) return true;
+  const auto found = job_slot_counts_.find(job);
+  return found == job_slot_counts_.end() || std::cmp_less(found->second, context_.config.top_k) ||
+         request_limit_.HasSpace(found->second * slot_bytes * job_slot_counts_.size());
 }
 
 bool ExpertHost::RejectUnavailableWork(const ExpertWork& work) {
@@ -118,13 +125,16 @@ SlotMask ExpertHost::AttachToRetainedRequests(const ExpertWork& work) {
 }
 
 void ExpertHost::OpenRequest(const ExpertWork& work) {
-  requests_.push_back(
-      {work.relay, work.handle, GetSlotMask(work.slots), work.source, work.token_index});
+  requests_.push_back({work.relay, work.handle, GetSlotMask(work.slots), work.source,
+                       work.token_index, work.relay->GetTag().job});
   open_slot_count_ += std::popcount(requests_.back().slots);
+  job_slot_counts_[requests_.back().job] += std::popcount(requests_.back().slots);
 }
 
 ExpertHost::Request ExpertHost::CloseRequest(Request& request) {
   open_slot_count_ -= std::popcount(request.slots);
+  if ((job_slot_counts_[request.job] -= std::popcount(request.slots)) == 0)
+    job_slot_counts_.erase(request.job);
   return std::exchange(request, {});
 }
 

@@ -72,6 +72,7 @@ class ExpertHost {
     SlotMask slots = 0;  // 0 once it is answered or cancelled.
     MachineId source = 0;
     std::uint32_t token_index = 0;
+    JobId job = 0;
     RetainedEntries::iterator retained_entry;
   };
 
@@ -90,6 +91,7 @@ class ExpertHost {
   [[nodiscard]] bool RejectUnavailableWork(const ExpertWork& work);
   // Returns the slots of `work` that retained requests answer.
   [[nodiscard]] SlotMask AttachToRetainedRequests(const ExpertWork& work);
+  [[nodiscard]] bool HasRequestSpace(JobId job);
   void SendRequest(const ExpertWork& work);
   void RunBuiltinExperts(const ExpertWork& work);
   void OpenRequest(const ExpertWork& work);
@@ -126,6 +128,7 @@ class ExpertHost {
   std::deque<Request> requests_;
   std::uint64_t first_request_id_;
   std::size_t open_slot_count_ = 0;
+  std::map<JobId, std::size_t> job_slot_counts_;  // Of those slots. No count is 0.
   BufferLimit request_limit_{context_.memory, context_.now, context_.sharing_count};
   RetainedEntries retained_entries_;
   RangeSet cancelled_ids_;         // Since the previous Poll.
