@@ -82,4 +82,4 @@ Tests on real processes found further ones: [one minimum of sums for all jobs](b
 ## What is not bounded
 
 Each open call costs a node 25 to 45 KB, and a chunk of 16 KiB for each priority in use on a link. The pages of a client's rings, up to 16 MiB each way, count against a control group when they are first written.
-Neither is admitted. Another program can also take the memory after its measurement.
+Neither is admitted, nor are [the backups that a node relays](bugs/NW567-relayed-backups-kill-relay.md). Another program can also take the memory after its measurement.

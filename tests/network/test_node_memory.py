@@ -212,3 +212,23 @@ def test_node_survives_a_hot_expert_under_the_lowest_limit_at_which_it_starts(hu
         finally:
             node.kill()
             node.wait()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW567")
+def test_relay_of_backups_survives_a_slow_link(create_hosts):
+    flags = ("--topology=mesh:1x1x10", "--experts=10", "--top-k=1", "--hidden=7168", "--no-fsync")
+    flags += ("--link-rate=800Mbit", "--compression=off", "--data-threads=1", "--allow-faults")
+    hosts = create_hosts(a="machines=0-7 etcd", b="machines=8-9 etcd", c="etcd")
+    hosts.flags = flags
+    hosts.start_all()
+    relay_process_id = int((hosts.directory / "a/machines/7/pid").read_text().split()[0])
+    with hulmesh.connect(hosts.directory / "a", range(7)) as client:
+        x, topk_idx, weights = make_batch(client.settings, 1400)
+        batches = {rank: (x, np.full_like(topk_idx, rank), weights) for rank in client.ranks}
+        limit_process_memory(relay_process_id, 64)
+        link_flags = ("--machine=7", "--direction=+z", "--fraction=0.1", "--one-way")
+        hosts.run("a", "fault", "slow_link", *link_flags)
+        step = client.submit(batches, timeout=120)
+        wait_until(lambda: step.done() or not is_running(relay_process_id), timeout=150)
+        assert is_running(relay_process_id)
+        step.result()
