@@ -59,8 +59,9 @@ def test_worker_survives_large_step_of_another_job(has_control_group):
 
 
 def run_counted_expert(layer, expert, rows):
+    if not EXPERT_CALLS:
+        time.sleep(3)  # The other rows arrive meanwhile.
     EXPERT_CALLS.append(len(rows))
-    time.sleep(0.2)
     return rows
 
 
