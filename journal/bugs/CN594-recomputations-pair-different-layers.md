@@ -14,7 +14,7 @@ All recomputed dispatches follow the last `begin_layer`, so they paired by their
 
 ## Fix
 
-`begin_layer` records autograd's sequence number. A new route within a backward pass finds the running node's layer by it, and has that in its label.
+`begin_layer` records autograd's sequence number. A new route within a backward pass finds the running node's layer by it, and has that in its label. So does the rejection of an invalid dispatch, which the other ranks would otherwise take for a call that they have omitted.
 
 ## Cost
 
@@ -22,4 +22,4 @@ It relies on two private functions of PyTorch.
 
 ## Test
 
-`test_recomputations_pair_only_within_one_layer` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.
+`test_recomputations_pair_only_within_one_layer` and `test_invalid_dispatch_in_a_backward_pass_raises_on_all_ranks` in `tests/pytorch/test_python_torch_deep_ep_faults.py`.

@@ -66,6 +66,7 @@ def check_deep_ep_rank(rank, state_dir):
     assert torch.equal(combined, expected + 2 * x)
     assert torch.equal(combined_weights, weights * (ids >= 0))
     assert torch.equal(buffer.combine(2 * recv_x, handle)[0], 2 * expected)
+    buffer.begin_layer(0)
 
     # More dispatches than the window holds, combined in another order, and one never combined.
     handles = [buffer.dispatch(x, *layout, ids.roll(shift, 0))[4] for shift in range(3)]

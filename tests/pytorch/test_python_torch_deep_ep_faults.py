@@ -272,6 +272,42 @@ def test_rank_that_leaves_a_layer_at_its_own_error_pairs_no_other_layers(second_
             assert results[rank][layer] == {layer}
 
 
+def test_combine_in_an_error_handler_permits_no_dispatch():  # CN760
+    def check_rank(rank, buffer):
+        rows, _, handle = dispatch_rows(buffer, make_rows(1))
+        if rank == 0:
+            with pytest.raises(hulmesh.InvalidArgument, match="rows"):
+                buffer.combine(rows[:1], handle)
+        buffer.combine(rows, handle)
+        with pytest.raises(hulmesh.StepFailed if rank else hulmesh.InvalidArgument):
+            run_layer(buffer, 2 - rank)
+        buffer.begin_layer(0)
+        assert run_layer(buffer, 3) == 6
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank)
+
+
+def test_invalid_dispatch_in_a_backward_pass_raises_on_all_ranks():  # CN594
+    def check_rank(rank, buffer):
+        def dispatch_in_hook(gradient):
+            with pytest.raises(hulmesh.StepFailed if rank else hulmesh.InvalidArgument) as error:
+                if rank == 0:
+                    buffer.dispatch(make_rows(1))
+                dispatch_rows(buffer, make_rows(1))
+            assert rank == 0 or error.value.reason == hulmesh.FailureReason.REJECTED
+
+        assert run_layer(buffer, 1) == 2
+        buffer.begin_layer(0)
+        output = torch.ones((), requires_grad=True) * 2
+        output.register_hook(dispatch_in_hook)
+        output.backward()
+        assert run_layer(buffer, 3) == 6
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank)
+
+
 def test_omitted_backward_pass_shifts_no_layer():
     def check_rank(rank, buffer):
         rows, _, handle = dispatch_rows(buffer, make_rows(1).requires_grad_())

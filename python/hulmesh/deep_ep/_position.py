@@ -109,7 +109,3 @@ class CallPosition:
     def mark_error_as_shared(self) -> None:
         """The current call raises on every rank, so all omit the same calls."""
         self._is_error_shared = True
-
-    def clear_argument_error(self) -> None:
-        """For a successful combine: its caller has corrected the invalid one within the layer."""
-        self._error_types.discard(InvalidArgument)

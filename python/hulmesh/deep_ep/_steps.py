@@ -128,9 +128,8 @@ class BufferSteps:
             yield
         except Exception as error:
             if self._clusters is not None:
-                self._count_dispatch()
                 self.position.mark_error_as_shared()
-                self._reject_dispatch(None, self.position.label, error)
+                self._reject_dispatch(None, self._count_dispatch(), error)
             raise
 
     def dispatch(
@@ -205,7 +204,6 @@ class BufferSteps:
             self._record_combine(route, pending)  # The caller gets the other sums.
             raise
         self._record_combine(route, pending)
-        self.position.clear_argument_error()
         return output
 
     def dispatch_placeholders(
