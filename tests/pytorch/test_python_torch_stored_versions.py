@@ -1,11 +1,14 @@
 """A version that an update has committed stays readable in its `version_directory`."""
 
+import functools
 import json
 import os
+import threading
 
 import pytest
 
 import hulmesh
+from python_support import wait_until
 from torch_support import run_thread_ranks, torch
 from transformers_support import (
     assert_logits_are_close,
@@ -13,6 +16,7 @@ from transformers_support import (
     create_model,
     create_models,
     create_scaled_model,
+    make_row,
     parallelize_rank,
     run_model_ranks,
     scale_experts,
@@ -115,6 +119,32 @@ def test_update_fails_unless_all_processes_share_the_directory(tmp_path, has_dir
     with start_model_cluster() as cluster:
         run_thread_ranks(2, run_rank)
     assert not list(tmp_path.glob("*/*"))
+
+
+def test_machine_that_dies_in_an_update_is_no_error_of_the_directory(tmp_path):  # CN597
+    def check_rank(rank, model, barrier):
+        parallelism = model.expert_parallelism
+        with pytest.raises(hulmesh.IterationFailed), parallelism.update_experts(1):
+            parameters = parallelism.get_expert_parameters()
+            if (0, 7) in parameters:  # Ranks 1 and 2 have its replicas.
+                parameters[0, 7]["down_proj"].data.mul_(2)
+            weights = parallelism._experts.weights
+            weights.save_expert = functools.partial(save_and_wait, weights.save_expert)
+            if rank == 0:
+                write_barrier.wait()
+                cluster.inject_fault("kill", machine=2)
+                wait_until(lambda: not list(tmp_path.iterdir()))
+        if rank == 0:
+            cluster.inject_fault("restart", machine=2)
+
+    def save_and_wait(save_expert, *arguments):
+        digest = save_expert(*arguments)
+        write_barrier.wait()
+        return digest
+
+    write_barrier = threading.Barrier(3, timeout=200)
+    with start_model_cluster(3, make_row(range(4), range(4, 8), range(8))) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(3), version_directory=tmp_path)
 
 
 def test_entries_of_a_new_version_directory_are_synced(tmp_path, monkeypatch):  # CN702

@@ -199,6 +199,22 @@ def test_process_that_omits_an_update_pairs_with_no_earlier_one(scaled_logits): 
         run_model_ranks(cluster, check_rank)
 
 
+def test_update_that_fails_after_its_entry_reports_its_own_index():  # CN598
+    def check_rank(rank, model, barrier):
+        with (
+            pytest.raises(OSError if rank else hulmesh.IterationFailed) as error,
+            model.expert_parallelism.update_experts(100),
+        ):
+            if rank == 1:
+                raise OSError("the new weights cannot be read")
+        if rank == 0:
+            assert error.value.next_index == error.value.args[1] == 100
+            assert "update 100 has failed" in str(error.value)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
 def test_processes_without_a_launch_id_generate_but_neither_update_nor_train(monkeypatch):  # JB12
     def check_rank(rank, model, barrier):
         assert_logits_are_close(compute_logits(model), expected)

@@ -55,6 +55,23 @@ def repeat_after_restart(call: Callable[[], _Result], timeout: float) -> _Result
                 raise
 
 
+class _UpdateIteration(Iteration):
+    """Update `index` is iteration `2 * index` of `group`. The next one is its final barrier."""
+
+    def __init__(self, group: Client, index: int) -> None:
+        # A process that is lost later keeps its version, and may have an expert's only copy.
+        super().__init__(group, 2 * index, True, group._timeout, allow_new_losses=False)
+
+    def check_new_losses(self) -> None:
+        """Raises RankLost if a finished step has lost a rank that the entry step had."""
+        lost_ranks, _ = self._job._native.get_iteration_progress()
+        self._check_lost_ranks(lost_ranks)
+
+    def _make_error(self, cause: Error) -> IterationFailed:
+        next_index = (super()._make_error(cause).next_index + 1) // 2
+        return IterationFailed(f"update {self._index // 2} has failed: {cause}", next_index)
+
+
 class ServingState:
     """`client` is the worker, and a job of its own, so no process waits for the steps of another.
     `group` belongs to the job of all processes. `disconnect` closes the model."""
@@ -122,12 +139,12 @@ class ServingState:
             self._candidate, is_prepared = weights.version, False
             try:
                 with append_hint(_UPDATE_HINT), contextlib.ExitStack() as scope:
-                    barrier_index, step = self._begin_update(scope)
+                    iteration, step = self._begin_update(scope)
                     old_version = self._candidate = weights.version
                     with self._stage_writes():
                         yield
                     changed = self._experts.take_staged_experts()
-                    self._prepare_version(changed, step)
+                    self._prepare_version(iteration, changed, step)
                     is_prepared = True  # The end of `scope` takes the commit step.
             except BaseException as error:
                 # After any other exception, the others may have committed these files.
@@ -140,26 +157,26 @@ class ServingState:
         # No step may reach a worker of the old version. If this fails, such a step raises.
         with (
             contextlib.suppress(Error),
-            self.group.run_iteration(barrier_index, allow_lost_ranks=True),
+            self.group.run_iteration(iteration._index + 1, allow_lost_ranks=True),
         ):
             pass
         weights.delete_version(old_version)
 
-    def _begin_update(self, scope: contextlib.ExitStack) -> tuple[int, int]:
-        """Returns the index of the update's final barrier, and the step in which the processes have
-        compared their versions. Those with an older version than another process leave first."""
+    def _begin_update(self, scope: contextlib.ExitStack) -> tuple[_UpdateIteration, int]:
+        """Returns the update's iteration, and the step in which the processes have compared their
+        versions. Those with an older version than another process leave first."""
         while True:
             version, has_entered = self._experts.weights.version, False
             try:
                 with contextlib.ExitStack() as attempt:
-                    index = self._enter_update(attempt)
+                    iteration = self._enter_update(attempt)
                     has_entered = True
                     with append_hint(VERSION_HINT):
                         step = compare_values(
                             self.group, "update", version.name, version.update_count
                         )
                     scope.push(attempt.pop_all())
-                    return index + 1, step
+                    return iteration, step
             except IterationFailed as error:
                 if not has_entered or not has_reason(error.__cause__, FailureReason.MISMATCH):
                     raise
@@ -184,16 +201,12 @@ class ServingState:
             )
         weights.refresh_version(maximum_count)
 
-    def _enter_update(self, scope: contextlib.ExitStack) -> int:
+    def _enter_update(self, scope: contextlib.ExitStack) -> _UpdateIteration:
         """Pairs this update only with the others' of the same index, so a late process fails those
-        that it has missed. Returns its iteration's index. The next one is for its final barrier."""
+        that it has missed."""
         retry_deadline = time.monotonic() + self.group._timeout / 2
         while True:
-            index = 2 * self._update_index
-            # A process that is lost later keeps its version, and may have an expert's only copy.
-            iteration = Iteration(
-                self.group, index, True, self.group._timeout, allow_new_losses=False
-            )
+            iteration = _UpdateIteration(self.group, self._update_index)
             try:
                 scope.enter_context(iteration)
             except IterationFailed as error:
@@ -201,10 +214,9 @@ class ServingState:
                 is_join = has_reason(error.__cause__, FailureReason.JOIN)
                 if is_join and time.monotonic() < retry_deadline:
                     continue
-                error.next_index = (error.next_index + 1) // 2
                 raise
             else:
-                return index
+                return iteration
 
     @contextlib.contextmanager
     def _stage_writes(self) -> Iterator[None]:
@@ -214,7 +226,9 @@ class ServingState:
         finally:
             self._update_thread = None
 
-    def _prepare_version(self, changed: dict[ExpertKey, ExpertWeights], step: int) -> None:
+    def _prepare_version(
+        self, iteration: _UpdateIteration, changed: dict[ExpertKey, ExpertWeights], step: int
+    ) -> None:
         """Saves `changed`, and makes `_candidate` the version on which all processes agree."""
         experts, weights, old_version = self._experts, self._experts.weights, self._candidate
         own_digests = {key: old_version.digests.get(key) for key in experts.store.served}
@@ -229,7 +243,17 @@ class ServingState:
         # A process whose replica differs from the one that has answered gets another version.
         self._candidate = old_version.apply_update(digests | own_digests, step)
         if self._candidate.name != old_version.name:
-            weights.save_manifest(self._candidate)
+            try:
+                weights.save_manifest(self._candidate)
+            except InvalidArgument:
+                # A process that leaves the update deletes its files, which replicas share. The
+                # directory is the cause only if all processes take the next step.
+                self._compare_manifests()
+                iteration.check_new_losses()
+                raise
+        self._compare_manifests()
+
+    def _compare_manifests(self) -> None:
         with append_hint("the replicas of an expert must get equal values"):
             compare_values(self.group, "manifest", self._candidate.name)
 
