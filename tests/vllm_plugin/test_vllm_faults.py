@@ -9,6 +9,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -226,6 +227,16 @@ def test_request_waits_while_its_experts_have_no_engine(launcher, answers):
             wait_until(lambda: launcher.read_log().count("repeating layer") > warning_count)
             assert not future.done()
         np.testing.assert_array_equal(future.result()[1], answers[-1][1])
+
+
+def test_cluster_is_repaired_while_engines_drain(tmp_path):  # CN596
+    from hulmesh.vllm.__main__ import drain_engines
+
+    engine, repair = Mock(is_ready=True), Mock()
+    engine.process.poll = lambda: 0 if repair.poll_processes.called else None
+    drain_engines(tmp_path / "state", [engine], TIMEOUT_SECONDS, repair)
+    engine.process.terminate.assert_called_once()
+    repair.poll_processes.assert_called_once()
 
 
 def test_running_request_finishes_after_sigterm_for_the_launcher(launcher):

@@ -103,17 +103,6 @@ def stop_engines(engines: list[EngineProcess]) -> None:
         engine.signal_group(signal.SIGKILL)
 
 
-def drain_engines(state_dir: Path, engines: list[EngineProcess], timeout: float) -> None:
-    """Lets running requests finish. A worker process would exit at a signal of its own."""
-    mark_draining(state_dir)
-    for engine in engines:
-        engine.process.terminate()
-    deadline = time.monotonic() + timeout + _STOP_TIMEOUT_SECONDS
-    for engine in engines:
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            engine.process.wait(deadline - time.monotonic())
-
-
 def has_ended(pid_path: Path) -> bool:
     try:
         pid = pid_path.read_text().split()[0]
@@ -147,6 +136,20 @@ class ClusterRepair:
         if self._process is not None:
             self._process.terminate()
             self._process.wait()
+
+
+def drain_engines(
+    state_dir: Path, engines: list[EngineProcess], timeout: float, repair: ClusterRepair
+) -> None:
+    """Lets running requests finish. A worker process would exit at a signal of its own."""
+    mark_draining(state_dir)
+    for engine in engines:
+        engine.process.terminate()
+    deadline = time.monotonic() + timeout + _STOP_TIMEOUT_SECONDS
+    while any(each.process.poll() is None for each in engines) and time.monotonic() < deadline:
+        if any(each.is_ready for each in engines):  # The cluster's first start has ended.
+            repair.poll_processes()
+        time.sleep(_POLL_INTERVAL_SECONDS)
 
 
 def is_listening(address: tuple[str, int]) -> bool:
@@ -199,10 +202,10 @@ def main() -> None:
         # A second signal ends only the current stage, such as the draining.
         cleanup.callback(directory.remove)
         cleanup.callback(lambda: stop_engines(list(engines.values())))
-        if (timeout := arguments.shutdown_timeout) > 0:
-            cleanup.callback(lambda: drain_engines(state_dir, list(engines.values()), timeout))
         repair = ClusterRepair(state_dir)
         cleanup.callback(repair.stop_repair)
+        if (timeout := arguments.shutdown_timeout) > 0:
+            cleanup.callback(lambda: drain_engines(state_dir, [*engines.values()], timeout, repair))
         print(f"state directory: {state_dir}", flush=True)
         for rank in range(arguments.engines):
             engines[rank] = EngineProcess(arguments, state_dir, rank)
