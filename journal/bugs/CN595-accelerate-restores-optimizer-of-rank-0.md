@@ -14,11 +14,11 @@ Only the model's `state_dict` was guarded.
 
 ## Fix
 
-An optimizer gets the same guard at its first step.
+`Optimizer.state_dict` has the same guard. A hook that each optimizer got at its first step missed compiled steps and loaded optimizers.
 
 ## Cost
 
-Each optimizer of a process that imports the connector gets one hook.
+Importing the connector wraps that method of the class.
 
 ## Test
 

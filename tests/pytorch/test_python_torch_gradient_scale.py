@@ -1,6 +1,7 @@
 """Averaging, clipping and loss scaling give several processes the plain model's gradients."""
 
 import os
+from contextlib import nullcontext
 
 import pytest
 
@@ -166,6 +167,35 @@ def check_wrappers(rank):
 
 def test_wrappers_raise_where_the_processes_would_diverge():
     spawn_ranks(2, check_wrappers)
+
+
+def check_sharded_subgroups(rank):
+    from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+
+    mesh = torch.distributed.init_device_mesh("cpu", (2, 1), mesh_dim_names=("run", "shard"))
+    mesh = mesh["shard"]
+
+    def wrap_model(model):
+        options = {"device_id": torch.device("cpu"), "process_group": mesh.get_group()}
+        experts = list_expert_parameters(model)
+        return FullyShardedDataParallel(model, ignored_states=experts, **options)
+
+    def shard_model(model):
+        return fully_shard(model, mesh=mesh, ignored_params=set(list_expert_parameters(model)))
+
+    for apply_fsdp in (wrap_model, shard_model):
+        for group in (mesh.get_group(), None):
+            model = parallelize_model(group=group)
+            with model.expert_parallelism as parallelism:
+                parallelism.begin_training(average_gradients=True)
+                wrapper = apply_fsdp(model)
+                rejection = pytest.raises(hulmesh.InvalidArgument, match=rf"over ranks \[{rank}\]")
+                with rejection if group is None else nullcontext(), run_next_iteration(model):
+                    run_training_pass(wrapper, rank)
+
+
+def test_fsdp_must_have_the_group_of_parallelize_instead_of_the_world():  # CN599
+    spawn_ranks(2, check_sharded_subgroups)
 
 
 def check_trainer(rank, output_directory):

@@ -122,12 +122,13 @@ def test_accelerate_writes_no_model_without_its_experts(tmp_path):  # CN593
     assert not list(tmp_path.iterdir())
 
 
-def test_accelerate_saves_no_optimizer_state_of_one_process(tmp_path):  # CN595
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_accelerate_saves_no_optimizer_state_of_one_process(tmp_path, is_compiled):  # CN595
     accelerate = pytest.importorskip("accelerate")
     for model in create_trained_models(trains_experts=True):
         accelerator = accelerate.Accelerator(cpu=True)
         optimizer = accelerator.prepare(torch.optim.Adam(list_expert_parameters(model)))
-        optimizer.step()
+        torch.compile(optimizer.step, backend="eager", disable=not is_compiled)()
         with pytest.raises(hulmesh.InvalidArgument, match="rank 0's optimizer state"):
             accelerator.save_state(tmp_path)
         assert optimizer.state_dict()["state"]

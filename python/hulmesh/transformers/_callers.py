@@ -30,6 +30,12 @@ def is_called_by_accelerate(method_name: str) -> bool:
     )
 
 
+def list_calling_modules() -> list[Any]:
+    """Returns the PyTorch modules whose calls are running, which include a model's wrappers."""
+    frames = (frame for module, frame in _walk_frames() if module == "torch.nn.modules.module")
+    return [frame.f_locals.get("self") for frame in frames]
+
+
 def find_trainer() -> Any:
     """Returns the Trainer of Transformers that is the caller, or None."""
     owners = (frame.f_locals.get("self") for frame in _list_trainer_frames())

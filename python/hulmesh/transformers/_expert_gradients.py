@@ -8,7 +8,7 @@ import torch
 from torch.utils.hooks import unserializable_hook
 
 from hulmesh.errors import InvalidArgument
-from hulmesh.transformers._callers import find_trainer
+from hulmesh.transformers._callers import find_trainer, list_calling_modules
 from hulmesh.transformers._gradient_decisions import SharedDecisions
 
 _all_models: "weakref.WeakSet[ExpertGradients]" = weakref.WeakSet()
@@ -34,6 +34,23 @@ def find_shared_expert_ids() -> set[int]:
     }
 
 
+def _list_fsdp_groups(module: Any) -> list[tuple[int, ...]]:
+    """Returns the ranks of each group over which `module` averages gradients as a unit of FSDP."""
+    from torch.distributed.fsdp import FullyShardedDataParallel
+
+    if hasattr(type(module), "_get_fsdp_state"):
+        state = module._get_fsdp_state()
+        groups = getattr(state, "_fsdp_param_groups", None) or [state._fsdp_param_group]
+        meshes = [each.mesh_info.mesh for each in groups if each is not None]
+    elif not isinstance(module, FullyShardedDataParallel):
+        return []
+    elif getattr(module, "_inter_node_pg", None) is None:
+        return [tuple(torch.distributed.get_process_group_ranks(module.process_group))]
+    else:  # Hybrid sharding, of which only a mesh names all ranks.
+        meshes = [] if module._device_mesh is None else [module._device_mesh]
+    return [tuple(each.mesh.flatten().tolist()) for each in meshes]
+
+
 class ExpertGradients:
     """A backward pass yields sums over the `size` processes of `group`, which may be None."""
 
@@ -53,16 +70,20 @@ class ExpertGradients:
         is_sharded = any(hasattr(each, "_is_fsdp_managed_module") for each in self.model.modules())
         ranks = self.averaged_ranks
         wrapper = torch.nn.parallel.DistributedDataParallel._get_active_ddp_module()
-        if ranks is None and wrapper is not None and self.model in wrapper.modules():
+        is_wrapped = wrapper is not None and self.model in wrapper.modules()
+        if ranks is None and is_wrapped and max(self._size, wrapper.process_group.size()) > 1:
             raise InvalidArgument(
                 "DistributedDataParallel has wrapped the model with its original experts; call "
                 "parallelize first"
             )
-        if ranks is None and is_sharded:
-            ranks = list(range(torch.distributed.get_world_size()))
+        groups = set() if ranks is None else {tuple(ranks)}
+        if is_sharded:
+            modules = (*list_calling_modules(), *self.model.modules())
+            groups.update(group for each in modules for group in _list_fsdp_groups(each))
+            groups = groups or {tuple(range(torch.distributed.get_world_size()))}
         trainer = find_trainer()
-        if ranks is not None:
-            self._check_wrapper(ranks, trainer is not None)
+        for group in sorted(groups):
+            self._check_wrapper(list(group), trainer is not None)
         if self._size == 1:
             return
         if is_sharded and trainer is not None and trainer.args.max_grad_norm:
@@ -71,7 +92,7 @@ class ExpertGradients:
                 "max_grad_norm=0"
             )
         self.decisions.enable()
-        averages = ranks is not None if self.averages is None else self.averages
+        averages = bool(groups) if self.averages is None else self.averages
         self._divisor = self._size if averages else 1
         for module in self._modules if averages else ():
             for each in module.local_experts.parameters():

@@ -6,6 +6,7 @@ them would be ignored.
 """
 
 import copy
+import functools
 import sys
 import traceback
 from collections.abc import Callable
@@ -68,26 +69,29 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
         )
 
 
-def _reject_saved_optimizer(optimizer: Any) -> None:
-    if is_state_saved_by_library() and not find_shared_expert_ids().isdisjoint(
-        list_parameter_ids(optimizer)
-    ):
-        raise InvalidArgument(
-            "Trainer and Accelerate would restore rank 0's optimizer state for the experts of all "
-            "processes; call torch.save(optimizer.state_dict(), f'optimizer-{rank}.pt') in each"
-        )
+register_optimizer_step_pre_hook(_reject_synchronizing_optimizer)
 
 
-def _guard_optimizer(optimizer: Any, *arguments: object) -> None:
-    """An optimizer has no state before its first step."""
-    _reject_synchronizing_optimizer(optimizer)
-    if torch.compiler.is_compiling():
-        return
-    if _reject_saved_optimizer not in optimizer._optimizer_state_dict_pre_hooks.values():
-        optimizer.register_state_dict_pre_hook(_reject_saved_optimizer)
+def _guard_optimizer_state() -> None:
+    """Wraps the method of the class, since a compiled step cannot register a hook, and a loaded
+    optimizer has a state before its first step."""
+    get_state = torch.optim.Optimizer.state_dict
+
+    @functools.wraps(get_state)
+    def check_and_get_state(optimizer: Any) -> Any:
+        is_saved = not torch.compiler.is_compiling() and is_state_saved_by_library()
+        if is_saved and not find_shared_expert_ids().isdisjoint(list_parameter_ids(optimizer)):
+            raise InvalidArgument(
+                "Trainer and Accelerate would restore rank 0's optimizer state for the experts of "
+                "all processes; call torch.save(optimizer.state_dict(), f'optimizer-{rank}.pt') in "
+                "each"
+            )
+        return get_state(optimizer)
+
+    torch.optim.Optimizer.state_dict = check_and_get_state
 
 
-register_optimizer_step_pre_hook(_guard_optimizer)
+_guard_optimizer_state()
 
 
 def guard_conversion(model: Any, check_conversion: Callable[[Callable[[Any], Any]], None]) -> None:
