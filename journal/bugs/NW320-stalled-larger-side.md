@@ -14,7 +14,7 @@ A machine that is no member had no takeover time. The first choice itself cannot
 
 ## Fix
 
-A side that would record more members than the latest epoch has takes over after 2 s, unless its processes are new ([NW570](NW570-restarted-side-evicts-members.md)). Each such takeover raises the count, so two sides cannot alternate. The count omits drained and absent machines, and those on probation. Putting the rule into `HasQuorum`, as a prototype did, would let a restarted host evict a smaller serving cluster before their links are up.
+A side that would record more members than the latest epoch has takes over after 2 s, unless its processes are new ([NW570](NW570-restarted-side-evicts-members.md)). Each such takeover raises the count, so two sides cannot alternate. The count omits absent machines, and those on probation. Putting the rule into `HasQuorum`, as a prototype did, would let a restarted host evict a smaller serving cluster before their links are up.
 
 ## Cost
 

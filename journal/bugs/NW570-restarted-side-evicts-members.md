@@ -14,7 +14,7 @@ The fix let any larger side take over, new processes after 10 s. That wait was m
 
 ## Fix
 
-Only a side that has been evicted takes over by its size, and drained machines do not count.
+Only a side that has been evicted takes over by its size, and only if it has no fewer undrained machines.
 
 ## Cost
 

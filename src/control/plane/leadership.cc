@@ -116,11 +116,15 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   // New processes may not have linked to the members yet, and the hosts of a starting cluster wait
   // for each other.
   if (!has_been_member_) return kNever;
-  // Each such takeover raises the number of machines in service, so two sides cannot alternate.
-  const MachineSet in_service = state_.GetExpectedMachines() - state_.record.drained;
-  const int machine_count = (SelectMembers(component) & in_service).GetCount();
-  if (machine_count > (state_.view.members & in_service).GetCount())
+  // Each such takeover raises the number of members, which HasQuorum counts too, so two sides
+  // cannot alternate. Drained machines alone are no reason for one.
+  const MachineSet machines = SelectMembers(component) & state_.GetExpectedMachines();
+  const MachineSet& drained = state_.record.drained;
+  const int machine_count = machines.GetCount();
+  if (machine_count > member_count &&
+      (machines - drained).GetCount() >= (state_.view.members - drained).GetCount()) {
     return first_read_time_ + compute_delay(machine_count);
+  }
   return std::max(first_read_time_, head_change_time_) + kIdleLogTimeout +
          compute_delay(machine_count);
 }

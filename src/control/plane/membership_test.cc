@@ -111,6 +111,17 @@ TEST_F(MembershipTest, RestartedSideWithoutAQuorumEvictsNoSmallerOne) {
   EXPECT_EQ(ReadHead().epoch, epoch);
 }
 
+TEST_F(MembershipTest, SidesDoNotAlternateIfTheLargerOneIsMostlyDrained) {
+  const MachineSet drained(std::array<MachineId, 3>{4, 5, 6});
+  machines[0]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  RunFor(5s);
+  CutLink(MakeLinkId(2, 0));
+  RunFor(20s);
+  const Epoch epoch = ReadHead().epoch;
+  RunFor(60s);
+  EXPECT_EQ(ReadHead().epoch, epoch);
+}
+
 TEST_F(MembershipTest, SideThatCannotRecordItsLossesGivesNoStatus) {
   is_store_reachable = false;
   CutLink(MakeLinkId(1, 0));
