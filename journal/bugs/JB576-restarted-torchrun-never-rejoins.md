@@ -22,4 +22,4 @@ Several one-host torchruns with several processes each need `HULMESH_LAUNCH_ID` 
 
 ## Test
 
-`test_ranks_of_one_launch_fail_no_step` and `test_timeout_names_the_launch_id_if_a_rank_has_never_connected` in `tests/client/test_python_launches.py`.
+`test_ranks_of_one_launch_fail_no_step` and `test_timeout_names_the_launch_id_if_a_rank_has_never_connected` in `tests/client/test_python_launches.py`. The remaining case is an expected failure there.

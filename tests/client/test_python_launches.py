@@ -1,11 +1,12 @@
 """Clients share a job only if they have the same launch id."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import hulmesh
-from python_support import define_cluster_fixture
+from python_support import define_cluster_fixture, start_small_cluster
 
 cluster = define_cluster_fixture("module", torus="2x1x1")
 WORLD = [0, 1]
@@ -89,3 +90,15 @@ def test_timeout_names_the_launch_id_if_a_rank_has_never_connected(connect_pair)
     client, _ = connect_pair({"HULMESH_LAUNCH_ID": "old"}, {"HULMESH_LAUNCH_ID": "new"})
     with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have never connected .* launch id"):
         client.exchange({}, timeout=4)
+
+
+@pytest.mark.xfail(strict=False, reason="JB576: a restart of several processes is a new launch")
+def test_restarted_torchrun_of_two_processes_shares_a_job_with_another_one(monkeypatch):
+    monkeypatch.delenv("HULMESH_LAUNCH_ID")
+    for name, value in (ONE_AGENT | {"TORCHELASTIC_RUN_ID": "run", "WORLD_SIZE": "2"}).items():
+        monkeypatch.setenv(name, value)
+    with start_small_cluster("2x2x1") as own, contextlib.ExitStack() as cleanup:
+        for rank in range(4):
+            monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", str(rank // 2))
+            cleanup.enter_context(own.connect([rank], world=range(4)))
+        assert len(own.get_status()["jobs"]) == 1

@@ -90,6 +90,10 @@ void Rebalancer::UpdateHosts() {
     drained_machines_ = state_.record.drained;
     has_changed = true;
   }
+  // A worker whose probation has ended can take the moves that were withheld from it.
+  if (!std::exchange(failing_hosts_, state_.failing_hosts).IsSubsetOf(state_.failing_hosts)) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
   if (has_changed && !ListDeficientLayers(1).empty()) needs_repair_ = true;
 }
 

@@ -119,6 +119,7 @@ class Rebalancer {
   MachineSet drained_machines_;
   bool is_compute_bound_ = false;
   MachineSet slow_hosts_;
+  MachineSet failing_hosts_;  // As of the latest UpdateHosts.
   PlacementVersion placement_version_ = 0;
   bool needs_repair_ = false;
   bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.
