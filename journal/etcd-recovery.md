@@ -41,6 +41,18 @@ Two old members with their data are a quorum, and can acknowledge steps after `r
 An earlier proof said that the two orders cannot be told apart, which is right, and concluded that the outcomes are lost, which is not: they were on two intact disks until the advice to delete them.
 The archive's readers needed no change, since they already take all chunks before the gap in one request.
 
+### Entries after the stored commit index
+
+etcd does not sync its commit index, and `--force-new-cluster` discards the entries after it ([ST581](bugs/ST581-import-omits-last-acknowledged-outcomes.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Always commit those entries in the copy | A deposed leader has entries that the other two have replaced. Its outcome would contradict an acknowledged one |
+| Import those that both old members have | The first member's data would have to stay until the second returns, which may never happen |
+| **Commit them if the recovered member had no entry of a later term** | Chosen. A quorum without the old member includes the recovered one, so no later term has committed anything without the old member |
+
+`recover` still discards the survivor's own entries after its commit index: it cannot know the terms of the other two.
+
 ## Numbers after a missed recovery
 
 | Option | Verdict |
@@ -49,4 +61,4 @@ The archive's readers needed no change, since they already take all chunks befor
 | One partition for the clock, and one for each member | Built first, since one missed recovery then still gives higher numbers. But two members that recover in the same second both follow the clock ([OP584](bugs/OP584-simultaneous-recoveries-share-numbers.md)) |
 | **Only a partition for each member, in the clock's block** | Chosen. Disjoint, but a later recovery within 22.6 days is lower about half of the time, which stops the nodes until it is repeated |
 
-Epochs and positions keep the plain rule. They need not be unique: a node that has seen another epoch with the same number stops.
+Positions keep the plain rule. Epochs did too, since a node that has seen another epoch with the same number stops. But it then stopped after every further recovery, so each member now adds an offset ([OP588](bugs/OP588-repeated-recovery-never-admits-machines.md)).

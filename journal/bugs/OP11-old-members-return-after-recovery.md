@@ -28,7 +28,7 @@ Such data is now skipped, since the quorum that removed the member has its outco
 Only the `ResultExpired` was reproduced; the rest is from reading.
 
 - Until the import, `get_outcome` raises `ResultExpired` for those steps. A holder on another host that starts in that time drops a copy whose step number it had not synced.
-- If both old members were killed within 0.1 s of their last transaction, neither has stored that it was committed, and the isolated run discards it.
+- The last outcomes of crashed members need a proof that they were not replaced; see [ST581](ST581-import-omits-last-acknowledged-outcomes.md).
 - Placements, drains and `configure` changes of the old branch are not merged. Nor is the data of a host that a spare has replaced.
 
 ## Cost

@@ -1,6 +1,10 @@
 """Members that have missed a `recover` lose no outcome, and repeat no step number."""
 
+import base64
+import os
 import shutil
+import signal
+import time
 
 import pytest
 
@@ -51,6 +55,82 @@ def test_outcomes_of_old_members_are_copied_before_their_data_may_be_deleted(
     assert_outcomes_are_known(hosts, steps)
 
 
+def crash_old_members_after_steps(hosts):
+    """Kills both before they store the last commit index. Returns the tickets and step numbers."""
+    hosts.start_all()
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    pid_paths = list(hosts.directory.glob("[bc]/etcd/*/*pid"))
+    assert len(pid_paths) == 2
+    process_ids = [int(path.read_text().split()[0]) for path in pid_paths]
+    steps = []
+    with hulmesh.connect(hosts.directory / "b", [1]) as client:
+        for _ in range(5):
+            step = client.submit(make_batches(client, 1))
+            steps.append((step.ticket, step.result().step))
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        client.close(wait=False)
+    hosts.stop_all()
+    start_recovered_member(hosts, "a")
+    return steps
+
+
+def test_outcomes_after_the_stored_commit_index_are_copied(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2")
+    steps = crash_old_members_after_steps(hosts)
+    for member, name in enumerate("bc", 1):
+        data_path = tmp_path / name / f"etcd/{member}/data"
+        hosts.assert_refused(name, f"Delete {data_path} ", "up")
+        shutil.rmtree(data_path)
+        hosts.run(name, "up")
+    assert_outcomes_are_known(hosts, steps)
+
+
+def test_data_with_outcomes_that_may_have_been_replaced_must_be_kept(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2")
+    steps = crash_old_members_after_steps(hosts)
+    # A recovery by version 0.5.0 has recorded no term.
+    key = base64.b64encode(b"hulmesh/recovered_term/0").decode()
+    assert hosts.post_to_etcd(0, "kv/deleterange", {"key": key})["deleted"] == "1"
+    message = hosts.run("b", "up", check=False).stderr
+    if "Delete " not in message:  # On a slow machine, the commit index may be complete.
+        assert f"to {steps[-1][1]} may have been acknowledged" in message
+        return
+    for member, name in enumerate("bc", 1):
+        shutil.rmtree(tmp_path / name / f"etcd/{member}/data")
+        hosts.run(name, "up")
+    assert_outcomes_are_known(hosts, steps)
+
+
+def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
+    run_in_parallel(hosts.start, "abcde")
+    statuses = [hosts.post_to_etcd(member, "maintenance/status", {}) for member in range(3)]
+    member_ids = [status["header"]["member_id"] for status in statuses]
+    leader = member_ids.index(statuses[0]["leader"])
+    leader_name, follower_names = "abc"[leader], "abc".replace("abc"[leader], "")
+    with hulmesh.connect(tmp_path / "d", [0]) as client:
+        client.submit(make_batches(client, 1)).result()
+        for path in tmp_path.glob(f"[{follower_names}]/etcd/*/*pid"):
+            os.kill(int(path.read_text().split()[0]), signal.SIGKILL)
+        client.submit(make_batches(client, 2))
+        time.sleep(0.5)  # The leader appends the outcome, and has no quorum for it.
+        client.close(wait=False)
+    hosts.stop_all()
+    # A healthy member has committed an entry of a later term.
+    run_in_parallel(lambda name: start_recovered_member(hosts, name), follower_names)
+    hosts.stop_all()
+    hosts.run(follower_names[0], "recover", "--accept-loss")
+    start_recovered_member(hosts, follower_names[0])
+    message = hosts.run(leader_name, "up", check=False).stderr
+    # On a slow machine, the outcome may not have reached the leader.
+    if "steps 1 to 1 may have been acknowledged, or replaced" not in message:
+        logs = "".join(path.read_text() for path in (tmp_path / leader_name).glob("*.log"))
+        assert "copied 0 outcomes" in logs
+
+
 def test_third_recovery_reuses_no_step_number(create_hosts, tmp_path):
     hosts = create_hosts("--replicas=3")
     hosts.start_all()
@@ -99,6 +179,12 @@ def test_member_that_moves_after_a_recovery_leaves_no_data(create_hosts, tmp_pat
         hosts.run(name, "down")
         hosts.run(name, "up")
         assert not (tmp_path / name / f"etcd/{member}").exists()
+    hosts.run("c", "down")
+    with open(tmp_path / "c/etcd/2/data/member/snap/db", "r+b") as database:
+        database.write(bytes(8192))
+    hosts.run("a", "move-etcd", "--member=2")
+    hosts.run("c", "up")
+    assert not (tmp_path / "c/etcd/2").exists()
 
 
 def test_member_whose_recovery_has_higher_numbers_keeps_its_data(create_hosts):

@@ -12,6 +12,8 @@ namespace {
 constexpr StepId kStepGap = 500'000'000'000;
 constexpr LogPosition kPositionGap = 10 * kStepGap;
 constexpr Epoch kEpochGap = 5'000'000;
+// A machine never joins a log that has another record for its epoch, so members start apart.
+constexpr Epoch kEpochsPerMember = kEpochGap / (1 + kEtcdMemberCount);
 // A member that has missed an earlier recovery would skip to the same numbers. So each number also
 // has a minimum that grows with the wall clock, faster than a cluster uses it.
 constexpr UnixMilliseconds kClockOrigin = 1'735'689'600'000;  // 2025-01-01.
@@ -62,7 +64,7 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now, int memb
       {registry.decided_step_count},
       {registry.position, registry.decided_step_count, registry.serving_milliseconds}, {});
 
-  record.epoch = SkipNumbers(record.epoch, kEpochGap, seconds);
+  record.epoch = SkipNumbers(record.epoch, kEpochGap, seconds) + member_index * kEpochsPerMember;
   record.base = {registry.position, registry.decided_step_count};
   record.machines.UpdateEach([](MemberRecord& member) {
     if (member.incarnation != 0) member.incarnation = kAbsentIncarnation;

@@ -162,6 +162,23 @@ TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoStepOrJobNumber) {
   }
 }
 
+TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoEpoch) {
+  std::vector<Epoch> epochs;
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    KeyValueStore branch = store_;
+    for (int count = 0; count < 3; ++count) {  // The first follows the clock.
+      const Process reader(branch, 3);
+      const LogRecovery recovery =
+          PlanLogRecovery(kLimits, reader.replica, reader.head, 1'800'000'000'000, member);
+      for (const EtcdRequest& request : recovery.requests) branch.ApplyRequest(request);
+      epochs.push_back(Process(branch, 5).registry.epoch);
+    }
+  }
+  std::ranges::sort(epochs);
+  for (std::size_t index = 1; index < epochs.size(); ++index)
+    EXPECT_GE(epochs[index] - epochs[index - 1], 100'000);
+}
+
 // An expected failure (OP150): only the clock's offset separates them, and it has a period.
 TEST_F(LogWriterTest, RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber) {
   constexpr UnixMilliseconds kNow = 1'800'000'000'000;

@@ -85,6 +85,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   }
   CheckPorts(config, planned, {.etcd_members = {member}});
   PrepareMemberStop(state_directory, member);
+  RecordCurrentEtcdMember(state_directory, member);
   ImportOutcomesOfOldMember(state_directory, member);
 
   // The other two have a quorum, so it loses nothing if etcd still counts this copy.

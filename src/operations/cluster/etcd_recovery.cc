@@ -20,6 +20,8 @@
 #include "operations/etcd/blocking_etcd_client.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_integrity.h"
+#include "operations/etcd/etcd_log_header.h"
+#include "operations/etcd/etcd_log_tail.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/settings_record.h"
 #include "runtime/cluster_log.h"
@@ -32,6 +34,16 @@ namespace fs = std::filesystem;
 // Marks old data whose outcomes the cluster's etcd has.
 constexpr const char* kImportedFileName = "is_imported";
 constexpr Duration kImportRequestTimeout = std::chrono::seconds(15);
+
+// Marks a member that has belonged to etcd since the latest recovery. `member_id` is decimal.
+std::string MakeCurrentMemberKey(std::string_view member_id) {
+  return fmt::format("current_member/{}", member_id);
+}
+
+// Has the term of the last entry of the member from which a log with `registry` was recovered.
+std::string MakeRecoveredTermKey(const Registry& registry) {
+  return fmt::format("recovered_term/{}", registry.recovery_position);
+}
 
 // It is on the file system of the member's data, which may have its own disk.
 fs::path GetScratchPath(const StateDirectory& state_directory, int member) {
@@ -113,15 +125,16 @@ bool WaitForIsolatedMember(const Deployment& deployment, const StateDirectory& s
 // Runs a copy of the stopped member's data alone, calls `action` with a client of it, and ends it.
 // The copy stays in the state directory `scratch`. That has no credentials, so the client can reach
 // only the isolated member, and no node can. Returns false, without the call, if the member's own
-// log has its removal.
+// log has its removal. The copy lacks the tail of the log unless `commits_tail`.
 bool RunIsolatedCopy(const StateDirectory& state_directory, const StateDirectory& scratch,
                      int member, const fs::path& executable, const fs::path& pid_path,
-                     const std::function<void(BlockingEtcdClient&)>& action) {
+                     bool commits_tail, const std::function<void(BlockingEtcdClient&)>& action) {
   fs::remove_all(scratch.GetRoot());
   RequireSpaceForCopy(GetEtcdContentPath(state_directory, member));
   CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
   CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
   fs::remove(GetEtcdContentPath(scratch, member) / kImportedFileName);
+  if (commits_tail) CommitEtcdLogTail(GetEtcdWalPath(scratch, member));
   const fs::path log_path = GetEtcdLogPath(state_directory, member);
   const std::size_t log_offset = fs::exists(log_path) ? fs::file_size(log_path) : 0;
   SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
@@ -149,14 +162,18 @@ bool RunIsolatedCopy(const StateDirectory& state_directory, const StateDirectory
   return true;
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member) {
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member,
+                              std::uint64_t last_term) {
   const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   const LogRecovery recovery =
       PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
                       ReadWallClock() / std::chrono::milliseconds(1), member);
   for (const EtcdRequest& request : recovery.requests) etcd.RunRequest(request);
   etcd.RunRequest(
-      {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}}});
+      {.puts = {{kRecoveredSettingsKey, Encode(true)},
+                {kRecoveredDeploymentKey, Encode(true)},
+                {MakeRecoveredTermKey(reader.GetReplica().GetRegistry()), Encode(last_term)}},
+       .deletions = {{MakeCurrentMemberKey("0"), MakeCurrentMemberKey(":")}}});  // ':' follows '9'.
   const HistoryReader check(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
                  "etcd has not stored the recovered log; nothing was changed");
@@ -184,6 +201,60 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
   }
 }
 
+// Returns whether no entry that was committed can differ from `tail`, of a log with `registry`.
+// Only a later term could have replaced one, with the two other members as its quorum. The
+// recovered one of them would then have an entry of that term.
+bool IsTailUncontradicted(const EtcdLogTail& tail, const Registry& registry,
+                          const HistoryReader& current) {
+  const EtcdResponse response = current.RunRequest({.reads = {{MakeRecoveredTermKey(registry)}}});
+  return !response.values.empty() &&
+         Decode<std::uint64_t>(response.values[0].value) <= tail.last_term;
+}
+
+// Imports the outcomes up to the stored commit index, and then those of the log's tail. Returns
+// their number.
+std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const ClusterConfig& config,
+                               int member, const fs::path& executable,
+                               const HistoryReader& current) {
+  const StateDirectory scratch(GetScratchPath(state_directory, member));
+  const auto read_copy = [&](bool commits_tail, const auto& action) {
+    // The caller may itself be the process of the member's pid file.
+    return RunIsolatedCopy(
+        state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member), commits_tail,
+        [&](BlockingEtcdClient& etcd) {
+          action(
+              HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
+        });
+  };
+  std::uint64_t imported_count = 0;
+  std::uint64_t committed_step_count = 0;
+  // If the member's log has its removal, the quorum that has removed it has all its outcomes.
+  const bool has_run = read_copy(/*commits_tail=*/false, [&](const HistoryReader& old) {
+    imported_count = ImportSkippedOutcomes({}, old, current, /*may_be_uncommitted=*/false);
+    committed_step_count = old.GetHead().cursor.decided_step_count;
+  });
+  const EtcdLogTail tail = ReadEtcdLogTail(GetEtcdWalPath(state_directory, member));
+  if (has_run && !tail.IsEmpty()) {
+    read_copy(/*commits_tail=*/true, [&](const HistoryReader& old) {
+      const std::uint64_t step_count = old.GetHead().cursor.decided_step_count;
+      if (old.GetHead().cluster_id != current.GetHead().cluster_id ||
+          step_count == committed_step_count ||
+          !current.GetReplica().GetRegistry().results.skipped_steps.Contains(step_count - 1)) {
+        return;
+      }
+      Require<Error>(
+          IsTailUncontradicted(tail, old.GetReplica().GetRegistry(), current),
+          "its outcomes of steps {} to {} may have been acknowledged, or replaced by the "
+          "other two members, so no repetition copies them. All earlier ones are copied; "
+          "to continue without these, move that directory elsewhere",
+          committed_step_count, step_count - 1);
+      imported_count += ImportSkippedOutcomes({}, old, current, /*may_be_uncommitted=*/true);
+    });
+  }
+  fs::remove_all(scratch.GetRoot());
+  return imported_count;
+}
+
 }  // namespace
 
 EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::path& executable) {
@@ -198,13 +269,15 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   EtcdRecoveryResult result;
   const StateDirectory scratch(GetScratchPath(state_directory, member));
   const auto rewrite_copy = [&](BlockingEtcdClient& etcd) {
-    result = RewriteLog(config, etcd, member);
+    result = RewriteLog(config, etcd, member,
+                        ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).last_term);
     DeleteCorruptEntries(scratch, member);
     WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
   };
-  Require<Error>(RunIsolatedCopy(state_directory, scratch, member, executable,
-                                 state_directory.GetEtcdPidPath(member), rewrite_copy),
-                 "etcd member {} has moved to another host; run this there", member);
+  Require<Error>(
+      RunIsolatedCopy(state_directory, scratch, member, executable,
+                      state_directory.GetEtcdPidPath(member), /*commits_tail=*/false, rewrite_copy),
+      "etcd member {} has moved to another host; run this there", member);
   result.member = member;
   ExchangeDirectories(GetEtcdContentPath(state_directory, member),
                       GetEtcdContentPath(scratch, member));
@@ -214,6 +287,18 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
                      fmt::format("recovered etcd from member {}, which had {} steps", member,
                                  result.known_step_count));
   return result;
+}
+
+void RecordCurrentEtcdMember(const StateDirectory& state_directory, int member) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  // The member itself may be an old one, whose list still has its id.
+  std::vector<TcpAddress> addresses = ListEtcdAddresses(deployment);
+  std::erase(addresses, deployment.GetEtcdClientAddress(member));
+  EtcdGateway gateway(addresses, state_directory.GetCredentialsDirectory());
+  if (const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member)) {
+    BlockingEtcdClient(deployment, state_directory, kImportRequestTimeout)
+        .RunRequest({.puts = {{MakeCurrentMemberKey(entry->id), Encode(true)}}});
+  }
 }
 
 void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member,
@@ -227,18 +312,11 @@ void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member
     const HistoryReader current(config, {},
                                 std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
     if (current.GetReplica().GetRegistry().results.skipped_steps.IsEmpty()) return;
-    std::uint64_t imported_count = 0;
-    const auto import_outcomes = [&](BlockingEtcdClient& old_etcd) {
-      const HistoryReader old(config, {},
-                              std::bind_front(&BlockingEtcdClient::RunRequest, &old_etcd));
-      imported_count = ImportSkippedOutcomes({}, old, current);
-    };
-    // The caller may itself be the process of the member's pid file. If the member's log has its
-    // removal, the quorum that has removed it has all its outcomes.
-    const StateDirectory scratch(GetScratchPath(state_directory, member));
-    RunIsolatedCopy(state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member),
-                    import_outcomes);
-    fs::remove_all(scratch.GetRoot());
+    const std::string member_id =
+        ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id;
+    if (!etcd.RunRequest({.reads = {{MakeCurrentMemberKey(member_id)}}}).values.empty()) return;
+    const std::uint64_t imported_count =
+        ImportFromCopies(state_directory, config, member, executable, current);
     WritePrivateFile(marker_path, "");
     AppendToClusterLog(state_directory,
                        fmt::format("copied {} outcomes from the old data of etcd member {}",
