@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 its time, and the [manual](../README.md#documentation) describes today's.
 
 [bugs/](bugs) has one file for each bug: its finder, symptom, cause, fix, cost and test. The prefixes are ST (storage), PL (placement),
-OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 and K7 concern the identity of models.
+OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 and K7 concern the identity of models. [Unconfirmed leads](unconfirmed-leads.md) have no reproducer yet.
 
 ## Jobs, commit and membership
 

@@ -1,0 +1,46 @@
+# Unconfirmed leads
+
+Suspected bugs without a reproducer, from the tests of the 0.6.0 fixes. "Seen" means observed in a run; the others come from reading the code. A later fix may have closed some.
+Reproduce one before fixing it, then give it a file in `bugs/` and delete it here.
+
+## Jobs and clients
+
+- `NonDurableCalls::StartCall` uses whichever start the node has, so one call could run under two starts, with two models on different ranks.
+- `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch.
+- A rank that dispatches with another layer or label and dies before its report may leave its tokens in the hosts' `received`, with no `MISMATCH`.
+- An evicted node that does not know it yet can serve a fetch of a released result.
+- Seen: `status` shows no problem while a non-durable job's model has no worker at all.
+- Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.
+- Seen: a joiner's `reject_step` and `synchronize` return before its `JOIN` is announced, which costs a timeout or two.
+
+## Memory bounds and storage
+
+- A send window that shrinks during a dispatch grows only in the combine.
+- Two calls that wait for a slow worker fill the shared window, and stall later calls for other workers.
+- Dropped tokens stay with their host even if a replica has memory. `HasSumSpace` and the request limits ignore `priority="high"`.
+- Repairs pause during a backlog, so a saturated disk may keep results under-replicated.
+- Seen: if both first holders of a rank are slow, a step waits 8 to 12 s and neither is replaced.
+- Imported outcomes have no pin, so retention may delete them before 16,384 steps.
+
+## Operator's commands
+
+- `drain --machines` with all machines of a host skips the etcd checks of `--host`.
+- Seen: after `recover`, `drain --host` of the dead host is refused for a quorum that it would not affect.
+- `DrainRequest` has no client id, so a retry through another node is a second request. `place --apply` has the partial changes of OP541.
+- `configure --link-rate` does not reach the data threads' `BatchingPolicy`.
+- `down --remove` on a `cp -a` copy follows absolute symbolic links into the live cluster's disks.
+- A start with a clock that is far ahead may exclude an etcd member until its restart.
+- `import placement` ignores `layer_id` and `device_id` of vllm-ascend files. `rack=R#1` and `rack=R#2` are both read as `R`.
+- Seen: `up --min-replicas 2` on a stopped cluster accepts a placement with one replica, and only `status` warns.
+
+## Connectors
+
+- Seen: `torch._foreach_add_`, `_foreach_copy_` and `_foreach_lerp_` on experts that alias each other's operands differ from PyTorch, without an error.
+- Seen: a process that an update has left out waited for its whole `timeout`, in 3 of 60 updates under node faults.
+- A process that restarts with a higher `update_count`, as after a rollback, counts as the latest, and the next update disconnects the others.
+- The default `model_id` omits values that an experts function reads from `config`, a dictionary or a closure.
+- A program that measures its local norm with a large finite `max_norm` and reduces it is wrong by the square root of the process count.
+- With averaged gradients, a penalty on a process's own experts is divided by the process count too.
+- `Trainer` omits frozen experts even if `update_experts` has changed them without a `version_directory`.
+- FSDP 1 with hybrid sharding and no mesh counts as sharding over all processes.
+- Nested reentrant checkpoints on a GPU may give DeepEP's ranks different labels.
