@@ -22,4 +22,4 @@ None for an update that succeeds.
 
 ## Test
 
-`test_machine_that_dies_in_an_update_is_no_error_of_the_directory` in `tests/pytorch/test_python_torch_stored_versions.py`.
+`test_process_that_is_lost_in_an_update_is_no_error_of_the_directory` in `tests/pytorch/test_python_torch_stored_versions.py`.

@@ -1,9 +1,7 @@
 """A version that an update has committed stays readable in its `version_directory`."""
 
-import functools
 import json
 import os
-import threading
 
 import pytest
 
@@ -121,30 +119,31 @@ def test_update_fails_unless_all_processes_share_the_directory(tmp_path, has_dir
     assert not list(tmp_path.glob("*/*"))
 
 
-def test_machine_that_dies_in_an_update_is_no_error_of_the_directory(tmp_path):  # CN597
+def test_process_that_is_lost_in_an_update_is_no_error_of_the_directory(tmp_path):  # CN597
     def check_rank(rank, model, barrier):
+        def save_and_disconnect(*arguments):
+            digest = save_expert(*arguments)
+            barrier()
+            if rank == 2:
+                parallelism._state.group.close(wait=False)
+            return digest
+
         parallelism = model.expert_parallelism
-        with pytest.raises(hulmesh.IterationFailed), parallelism.update_experts(1):
-            parameters = parallelism.get_expert_parameters()
-            if (0, 7) in parameters:  # Ranks 1 and 2 have its replicas.
-                parameters[0, 7]["down_proj"].data.mul_(2)
-            weights = parallelism._experts.weights
-            weights.save_expert = functools.partial(save_and_wait, weights.save_expert)
+        weights = parallelism._experts.weights
+        save_expert, weights.save_expert = weights.save_expert, save_and_disconnect
+        with pytest.raises(hulmesh.Error) as error, parallelism.update_experts(1):
             if rank == 0:
-                write_barrier.wait()
-                cluster.inject_fault("kill", machine=2)
+                barrier()
                 wait_until(lambda: not list(tmp_path.iterdir()))
-        if rank == 0:
-            cluster.inject_fault("restart", machine=2)
+            else:  # Ranks 1 and 2 have the replicas.
+                parallelism.get_expert_parameters()[0, 7]["down_proj"].data.mul_(2)
+        return error.value
 
-    def save_and_wait(save_expert, *arguments):
-        digest = save_expert(*arguments)
-        write_barrier.wait()
-        return digest
-
-    write_barrier = threading.Barrier(3, timeout=200)
     with start_model_cluster(3, make_row(range(4), range(4, 8), range(8))) as cluster:
-        run_model_ranks(cluster, check_rank, create_models(3), version_directory=tmp_path)
+        errors = run_model_ranks(cluster, check_rank, create_models(3), version_directory=tmp_path)
+    for error in errors[:2]:
+        assert isinstance(error, hulmesh.IterationFailed)
+        assert "ranks [2] were lost" in str(error)
 
 
 def test_entries_of_a_new_version_directory_are_synced(tmp_path, monkeypatch):  # CN702
