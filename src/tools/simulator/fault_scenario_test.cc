@@ -691,6 +691,8 @@ TEST_P(FaultScenarioTest, FetchTakesTurnsWithAJobThatFillsItsLinks) {
     ASSERT_TRUE(scheduler_.RunUntil([&] { return status.has_value(); }, 60s));
     EXPECT_EQ(status, FetchStatus::kOk);
     longest_time = std::max(longest_time, scheduler_.GetTime() - start_time);
+    // Steps have random sizes, so the fetches must not all read the same one.
+    scheduler_.RunFor(500ms);
   }
   EXPECT_GT(longest_time, 100ms);  // The other fetches were local.
   EXPECT_LT(longest_time, 2s);
