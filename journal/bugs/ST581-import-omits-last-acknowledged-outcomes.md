@@ -21,7 +21,7 @@ Two old members may have different entries that neither has committed. The first
 
 ## What remains
 
-From reading: the proof takes the recovered member's data as the latest state of the third voter. That is false for a restored backup, or if the old members have replaced that voter.
+The proof takes the recovered member's data as the latest state of the third voter. That is false for a restored backup, or if the old members have replaced that voter.
 If the old member was also a deposed leader that never rejoined, its uncommitted outcomes are imported, and those that the other two have committed for these steps are not.
 
 ## Cost
@@ -30,4 +30,4 @@ A second copy and start of etcd for a member that has crashed, and a read of its
 
 ## Test
 
-`test_outcomes_after_the_stored_commit_index_are_copied`, `test_data_with_outcomes_that_may_have_been_replaced_must_be_kept` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied` in `tests/etcd/test_recovery_branches.py`.
+`test_outcomes_after_the_stored_commit_index_are_copied`, `test_data_with_outcomes_that_may_have_been_replaced_must_be_kept` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied` in `tests/etcd/test_recovery_branches.py`. The case of the last one with a backup is an expected failure for what remains.

@@ -104,7 +104,13 @@ def test_data_with_outcomes_that_may_have_been_replaced_must_be_kept(create_host
     assert_outcomes_are_known(hosts, steps)
 
 
-def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path):
+BACKUP_LACKS_TERM = pytest.mark.xfail(
+    strict=False, run=False, raises=AssertionError, reason="ST581: a backup lacks the later term"
+)
+
+
+@pytest.mark.parametrize("uses_backup", [False, pytest.param(True, marks=BACKUP_LACKS_TERM)])
+def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path, uses_backup):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")
     statuses = [hosts.post_to_etcd(member, "maintenance/status", {}) for member in range(3)]
@@ -119,9 +125,15 @@ def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp
         time.sleep(0.5)  # The leader appends the outcome, and has no quorum for it.
         client.close(wait=False)
     hosts.stop_all()
+    data_path = next(tmp_path.glob(f"{follower_names[0]}/etcd/*/data"))
+    if uses_backup:
+        shutil.copytree(data_path, tmp_path / "backup")
     # A healthy member has committed an entry of a later term.
     run_in_parallel(lambda name: start_recovered_member(hosts, name), follower_names)
     hosts.stop_all()
+    if uses_backup:
+        shutil.rmtree(data_path)
+        (tmp_path / "backup").rename(data_path)
     hosts.run(follower_names[0], "recover", "--accept-loss")
     start_recovered_member(hosts, follower_names[0])
     message = hosts.run(leader_name, "up", check=False).stderr
