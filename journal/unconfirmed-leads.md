@@ -9,6 +9,7 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch.
 - A rank that dispatches with another layer or label and dies before its report may leave its tokens in the hosts' `received`, with no `MISMATCH`.
 - An evicted node that does not know it yet can serve a fetch of a released result.
+- Seen: in seed 520902 of the campaign, a step fails with `MODEL_MISMATCH` between two workers without a `model_id`, and the checker knows no second worker for it.
 - Seen: `status` shows no problem while a non-durable job's model has no worker at all.
 - Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.
 - Seen: a joiner's `reject_step` and `synchronize` return before its `JOIN` is announced, which costs a timeout or two.

@@ -42,5 +42,5 @@ The first tests sent tokens from one rank, and never saw the fault: the router u
 
 - One more client message after a cancellation, and four more bytes in a link state.
 - A worker that raises for only some of its experts counts as serving.
-- `drain`, `place` and the repair of an expert without a host can make a worker on probation an only replica, like any worker that has had no tokens. While the rebalancer keeps a last host for it, a layer can exceed `--rebalance-slots`.
+- `place` and the repair of an expert without a host can make a worker on probation an only replica, like any worker that has had no tokens. While the rebalancer keeps a last host for it, a layer can exceed `--rebalance-slots`.
 - For two-call jobs the state is per machine: a client without a model counts against every such job that has its rank.

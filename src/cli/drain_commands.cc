@@ -263,13 +263,15 @@ class Drainer {
   // there is room. A machine that is away for now, and has experts, keeps them.
   [[nodiscard]] PlacementRows RepairRows(PlacementRows rows, const PlacementState& state,
                                          const MachineSet& drained) const {
-    const MachineSet hosts = state.serving_hosts - drained;
+    // A worker on probation serves, but must not become an expert's only host.
+    const MachineSet excluded_hosts = drained | state.status.failing_hosts;
+    const MachineSet hosts = state.serving_hosts - excluded_hosts;
     Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
     ClusterConfig config = state.config;
     config.placement = std::move(rows);
     return RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)},
-                           state.ListTargetLimits(drained),
-                           ListHosts(state.config.placement) - state.serving_hosts - drained,
+                           state.ListTargetLimits(excluded_hosts),
+                           ListHosts(state.config.placement) - hosts - drained,
                            state.ListHostGroups(drained));
   }
 

@@ -267,6 +267,18 @@ def test_failing_worker_without_experts_gets_a_probation(has_recovered):  # PL57
         wait_until(has_had_probation)
 
 
+def test_drain_moves_no_expert_to_a_worker_on_probation(run_hulmesh):  # PL803
+    with start_workers(replicas=2) as (cluster, worker, expert), cluster.connect() as client:
+        cause_hidden_fault(cluster.get_status, worker, expert, client, "raise")
+        flags = ("--state-dir", cluster.state_dir)
+        run_hulmesh("drain", *flags, f"--machines={FAULTY_RANK}")
+        run_hulmesh("undrain", *flags, f"--machines={FAULTY_RANK}", "--keep-placement")
+        wait_for_absent_workers(cluster, [])
+        run_hulmesh("drain", *flags, "--machines=2")
+        assert not list_expert_sets(client)[FAULTY_RANK]
+        exchange_and_check(client)
+
+
 def run_empty_dispatch(client):
     combine_slot_terms(client, client.dispatch({}, label=0))
 
