@@ -241,16 +241,20 @@ def test_long_call_leaves_experts_hosted_until_its_step_is_cancelled(data_thread
         wait_until(lambda: cluster.get_status()["unhosted_experts"] == experts)
 
 
+def make_worker_fail(cluster, client, expert):
+    expert.fault = "raise"
+
+    def is_listed():
+        client.exchange(make_batches(client, 64), allow_refused=True)
+        return cluster.get_status()["absent_workers"] == [FAULTY_RANK]
+
+    wait_until(is_listed)
+
+
 @pytest.mark.parametrize("has_recovered", [True, False])
 def test_failing_worker_without_experts_gets_a_probation(has_recovered):  # PL571
     with start_workers(rebalance_slots=24) as (cluster, _, expert), cluster.connect() as client:
-        expert.fault = "raise"
-
-        def is_listed():
-            client.exchange(make_batches(client, 64), allow_refused=True)
-            return cluster.get_status()["absent_workers"] == [FAULTY_RANK]
-
-        wait_until(is_listed)
+        make_worker_fail(cluster, client, expert)
         client.apply_placement([*range(16), -1, -1, -1, -1, -1, -1, -1, -1], timeout=30)
         expert.is_entered.clear()
         if has_recovered:
@@ -268,8 +272,8 @@ def test_failing_worker_without_experts_gets_a_probation(has_recovered):  # PL57
 
 
 def test_drain_moves_no_expert_to_a_worker_on_probation(run_hulmesh):  # PL803
-    with start_workers(replicas=2) as (cluster, worker, expert), cluster.connect() as client:
-        cause_hidden_fault(cluster.get_status, worker, expert, client, "raise")
+    with start_workers() as (cluster, _, expert), cluster.connect() as client:
+        make_worker_fail(cluster, client, expert)
         flags = ("--state-dir", cluster.state_dir)
         run_hulmesh("drain", *flags, f"--machines={FAULTY_RANK}")
         run_hulmesh("undrain", *flags, f"--machines={FAULTY_RANK}", "--keep-placement")

@@ -114,8 +114,9 @@ def list_hosted_experts(client, machine):
 
 
 def list_expert_sets(client):
-    machines = range(client.settings.machine_count)
-    return [set(list_hosted_experts(client, machine).tolist()) for machine in machines]
+    # One query, since the rebalancer may change the placement between two.
+    rows = np.reshape(client.get_placement()[0], (client.settings.machine_count, -1))
+    return [set(row.tolist()) - {-1} for row in rows]
 
 
 def assert_refuses_only(rank_result, batch, experts, expert_fn=reference.run_builtin_expert):
