@@ -11,6 +11,7 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - An evicted node that does not know it yet can serve a fetch of a released result.
 - Seen: in seed 520902 of the campaign, a step fails with `MODEL_MISMATCH` between two workers without a `model_id`, and the checker knows no second worker for it.
 - Seen: `status` shows no problem while a non-durable job's model has no worker at all.
+- A majority whose epoch omits machines on probation may alternate with a side that is larger than that epoch, as in NW800.
 - Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.
 - Seen: a joiner's `reject_step` and `synchronize` return before its `JOIN` is announced, which costs a timeout or two.
 
@@ -19,6 +20,7 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - A send window that shrinks during a dispatch grows only in the combine.
 - Two calls that wait for a slow worker fill the shared window, and stall later calls for other workers.
 - Dropped tokens stay with their host even if a replica has memory. `HasSumSpace` and the request limits ignore `priority="high"`.
+- After a discard, a source resends rows that are still in flight, up to a window for each backlog.
 - Repairs pause during a backlog, so a saturated disk may keep results under-replicated.
 - Seen: if both first holders of a rank are slow, a step waits 8 to 12 s and neither is replaced.
 - Imported outcomes have no pin, so retention may delete them before 16,384 steps.
