@@ -16,6 +16,7 @@ from typing import Any
 import torch
 
 from hulmesh.errors import InvalidArgument
+from hulmesh.transformers._call_once import call_once
 from hulmesh.transformers._callers import is_called_by_trainer
 from hulmesh.transformers._weights import is_sharded
 
@@ -226,12 +227,12 @@ def _replace_body(function: Any, replacement: Callable[..., Any]) -> None:
     cell.cell_contents = _wrap_function(function.__wrapped__, replacement)
 
 
-@functools.cache
+@call_once
 def _wrap_fsdp_clipping(wrapper_class: Any) -> None:
     _replace_body(wrapper_class.clip_grad_norm_, _clip_sharded_model)
 
 
-@functools.cache
+@call_once
 def _wrap_functions() -> None:
     _replace_body(torch.nn.utils.clip_grad_norm_, _clip_by_total_norm)
     if hasattr(torch.nn.utils, "clip_grads_with_norm_"):  # Since PyTorch 2.6.

@@ -14,6 +14,7 @@ import torch
 import transformers
 
 from hulmesh.errors import InvalidArgument
+from hulmesh.transformers._call_once import call_once
 from hulmesh.transformers._callers import (
     is_called_by_accelerate,
     is_called_by_trainer,
@@ -115,7 +116,7 @@ def _convert_saved_state(model: Any, modules: dict[str, Any], arguments: dict[st
         arguments["save_original_format"] = False
 
 
-@functools.cache
+@call_once
 def _wrap_save_pretrained() -> None:
     """Wraps the method of the class, which also saves the models within and around a model."""
     save_model = transformers.PreTrainedModel.save_pretrained
