@@ -2,7 +2,7 @@
 
 ## Found by
 
-The test suite under load, in two of four runs.
+The test suite under load.
 
 ## Symptom
 
