@@ -246,6 +246,8 @@ def test_rank_that_leaves_a_layer_at_its_own_error_pairs_no_other_layers(second_
         assert run_layer(buffer, 1) == 3
         buffer.group.Barrier()
         if rank == 2:
+            # `combine` returns before the commit, and `destroy` reports a rank that it has lost.
+            wait_until(lambda: cluster.get_status()["decided_step_count"] == 1)
             cluster.inject_fault("kill", machine=2)
         buffer.group.Barrier()
         results = {}
