@@ -67,7 +67,8 @@ def test_example_passes_its_own_check(name):
     subprocess.run([sys.executable, path], env=environment, check=True, timeout=300)
 
 
-def test_expert_thread_uses_the_thread_count_of_its_process():
+def test_expert_thread_uses_the_thread_count_of_its_process(monkeypatch):
+    monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
     script = """
 import torch
 torch.set_num_threads(1)

@@ -8,8 +8,6 @@ from types import SimpleNamespace
 
 import pytest
 
-# Each rank's thread would otherwise start a spinning OpenMP thread for every core.
-os.environ["OMP_NUM_THREADS"] = "1"
 torch = pytest.importorskip("torch")
 needs_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
