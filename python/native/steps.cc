@@ -6,6 +6,7 @@
 #include "bindings.h"
 #include "buffers.h"
 #include "gil.h"
+#include "protocol/padding.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh::python {
@@ -96,31 +97,50 @@ std::vector<TokenBatch> BorrowBatches(const std::vector<BatchTuple>& tuples, boo
   return batches;
 }
 
-// Redirects `batches` to a copy of their inputs, and returns its owner.
+// Copies the rows that are not padding to the same offsets in `destination`.
+void CopyRoutedRows(const TokenBatch& batch, std::byte* destination) {
+  if (batch.token_count == 0) return;
+  const auto list_tokens = [&](auto ids) {
+    return ListRoutedTokens(ids, std::max<std::size_t>(ids.size() / batch.token_count, 1));
+  };
+  const std::size_t row_bytes = batch.rows.size() / batch.token_count;
+  for (const std::size_t token : std::visit(list_tokens, batch.expert_ids)) {
+    if (token < batch.token_count)
+      std::memcpy(destination + token * row_bytes, &batch.rows[token * row_bytes], row_bytes);
+  }
+}
+
+// Redirects `batches` to a copy of their inputs, and returns its owner. The rows of padding, which
+// the client never sends, are left unspecified.
 std::shared_ptr<void> CopyBatches(std::vector<TokenBatch>& batches, internal::MemoryPool& pool) {
   constexpr std::size_t kAlignment = alignof(std::int64_t);
-  const auto visit_inputs = [&](auto visit) {
-    for (TokenBatch& batch : batches) {
-      visit(batch.rows);
-      visit(batch.scales);
-      visit(batch.scale_codes);
-      std::visit(visit, batch.expert_ids);
-      visit(batch.weights);
-    }
+  const auto visit_inputs = [](TokenBatch& batch, auto visit) {
+    visit(batch.rows);
+    visit(batch.scales);
+    visit(batch.scale_codes);
+    std::visit(visit, batch.expert_ids);
+    visit(batch.weights);
   };
   const auto get_size = [](auto input) {
     return (input.size_bytes() + kAlignment - 1) / kAlignment * kAlignment;
   };
   std::size_t byte_count = 0;
-  visit_inputs([&](auto& input) { byte_count += get_size(input); });
+  for (TokenBatch& batch : batches)
+    visit_inputs(batch, [&](auto& input) { byte_count += get_size(input); });
   std::shared_ptr<void> storage = pool.Allocate(byte_count);
   auto* position = static_cast<std::byte*>(storage.get());
-  visit_inputs([&](auto& input) {
-    if (input.empty()) return;
-    std::memcpy(position, input.data(), input.size_bytes());
-    input = {reinterpret_cast<decltype(input.data())>(position), input.size()};
-    position += get_size(input);
-  });
+  for (TokenBatch& batch : batches) {
+    visit_inputs(batch, [&](auto& input) {
+      if (input.empty()) return;
+      if constexpr (std::is_same_v<decltype(input), decltype((batch.rows))>) {
+        CopyRoutedRows(batch, position);
+      } else {
+        std::memcpy(position, input.data(), input.size_bytes());
+      }
+      input = {reinterpret_cast<decltype(input.data())>(position), input.size()};
+      position += get_size(input);
+    });
+  }
   return storage;
 }
 

@@ -245,7 +245,7 @@ struct Submit {
                  has_high_priority, role, min_rank_count)
 };
 
-// The next whole dispatch rows of a submission, in token order.
+// The next whole dispatch rows of a submission, in token order. Padding has none.
 struct TokenRows {
   static constexpr auto kType = ClientMessageType::kTokenRows;
   CallIndex index = 0;

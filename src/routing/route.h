@@ -7,6 +7,7 @@
 
 #include "base/machine_set.h"
 #include "base/types.h"
+#include "protocol/padding.h"
 #include "topology/placement.h"
 
 // The input and the output of route planning.
@@ -30,11 +31,6 @@ struct TokenRoute {
   // padding token, and for a holder that is not a member.
   BackupPaths backup_paths;
 };
-
-// Returns true if the token with these top_k `expert_ids` uses no expert.
-[[nodiscard]] inline bool IsPaddingToken(std::span<const ExpertId> expert_ids) {
-  return std::ranges::all_of(expert_ids, [](ExpertId expert) { return expert == kNoExpert; });
-}
 
 // The tokens of one source in one step, or one token for a retry.
 struct BatchRequest {

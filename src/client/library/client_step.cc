@@ -4,12 +4,15 @@
 #include <bit>
 
 #include "client/library/batch_validation.h"
+#include "protocol/padding.h"
 
 namespace hulmesh::internal {
 namespace {
 
 // The window bounds a node's memory, and that of this many nodes bounds the client's.
 constexpr std::size_t kWindowRankCount = 16;
+// More zeros would delay the experts of an I/O thread, or a holder of the session's lock, too long.
+constexpr std::size_t kMaxDeferredPaddingBytes = 64 << 20;
 
 template <typename Element>
 ByteView ViewElements(std::span<const Element> elements) {
@@ -36,7 +39,8 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
   }
   const std::shared_ptr<void> output_storage = group.memory_pool->Allocate(2 * element_count);
   std::span unassigned(static_cast<std::uint16_t*>(output_storage.get()), element_count);
-  std::size_t max_token_count = 0;
+  std::size_t max_row_count = 0;
+  std::size_t padding_count = 0;
   std::size_t row_count = 0;
   rank_steps.resize(ordered.size());
   for (std::size_t index = 0; index < ordered.size(); ++index) {
@@ -53,17 +57,28 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
     } else {
       rank.results = {group.ranks[index], settings.hidden_size, batch.output, options.storage};
     }
-    rank.results.MarkPadding(rank.expert_ids, settings.top_k);
-    max_token_count = std::max(max_token_count, batch.token_count);
-    row_count += rank.results.GetMissingCount();
+    rank.routed_tokens = ListRoutedTokens<ExpertId>(rank.expert_ids, settings.top_k);
+    if (rank.routed_tokens.empty()) rank.rows = rank.scales = {};
+    if (rank.routed_tokens.size() < batch.token_count)
+      rank.padding = std::make_shared<PaddingWriter>(rank.results.MarkPadding(rank.routed_tokens));
+    max_row_count = std::max(max_row_count, rank.routed_tokens.size());
+    row_count += rank.routed_tokens.size();
+    padding_count += batch.token_count - rank.routed_tokens.size();
   }
-  description.byte_count = std::max(max_token_count, row_count / kWindowRankCount) *
+  if (padding_count * 2 * hidden_size > kMaxDeferredPaddingBytes) FinishPadding();
+  description.byte_count = std::max(max_row_count, row_count / kWindowRankCount) *
                            (settings.GetRowBytes(dtype) + 2 * hidden_size);
   allow_refused = options.allow_refused;
   storage = options.storage;
   has_storage = storage != nullptr;
   on_event = options.on_event;
   if (options.on_progress) progress.emplace(options.on_progress, row_count);
+}
+
+void ClientStep::FinishPadding() const {
+  for (const RankStep& rank : rank_steps) {
+    if (rank.padding) rank.padding->WriteZeros();
+  }
 }
 
 StepResult ClientStep::MakeResult(const GroupDescription& group) const {

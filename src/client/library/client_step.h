@@ -8,6 +8,7 @@
 
 #include "client/library/deadline.h"
 #include "client/library/group_description.h"
+#include "client/library/padding_writer.h"
 #include "client/protocol/result_assembler.h"
 
 namespace hulmesh::internal {
@@ -33,13 +34,18 @@ struct OpenRequests {
 
 // One rank's rows in a step. Guarded by the rank's connection while the step is attached to it.
 struct RankStep {
-  ByteView rows;  // Those that are not yet sent; with `scales`, without theirs.
+  // Those of all tokens from `first_token` on; with `scales`, without theirs. Empty once all are
+  // sent.
+  ByteView rows;
   ByteView scales;
-  std::size_t padding_row_count = 0;  // Unsent rows that need no content, in place of both.
-  Bytes row_copy;                     // Holds them once the caller's memory is released.
+  std::uint32_t first_token = 0;
+  Bytes row_copy;                            // Holds them once the caller's memory is released.
+  std::vector<std::uint32_t> routed_tokens;  // The indexes of those that are not padding.
+  std::size_t sent_count = 0;                // Of `routed_tokens`.
   std::vector<ExpertId> expert_ids;
   std::vector<float> weights;
   ResultAssembler results;
+  std::shared_ptr<PaddingWriter> padding;  // Constant after the step has been queued; may be null.
 
   // The epoch of the clock means that the event has not occurred.
   TimePoint upload_end;
@@ -80,6 +86,8 @@ class ClientStep final : public ClientCall {
   // Validates `batches`, and allocates the outputs that they lack. Throws InvalidArgument.
   void AssignBatches(const GroupDescription& group, std::span<const TokenBatch> batches,
                      const StepOptions& options);
+  // Must precede the release of the outputs' memory.
+  void FinishPadding() const;
   // Requires `has_outputs` and no `error`. The result is the early one unless `is_complete`.
   [[nodiscard]] StepResult MakeResult(const GroupDescription& group) const;
   [[nodiscard]] bool HasRefusals() const;

@@ -232,7 +232,7 @@ TEST_F(ClientTest, ReturnsOutputsInCallerMemoryBeforeTheAcknowledgement) {
       MakeBatches(output),
       {.on_progress = [&](auto count, auto total) { progress.emplace_back(count, total); },
        .on_event = [&](StepEvent event) { events.push_back(event); }});
-  EXPECT_EQ(nodes_[1]->Receive<TokenRows>().rows.size(), 2 * input_.size());
+  EXPECT_EQ(nodes_[1]->Receive<TokenRows>().rows.size(), one_row_.size());
   SendRows(0);
   const StepResult early = step.GetOutputs();
   ExpectRows(early);
@@ -802,23 +802,36 @@ TEST_F(ClientTest, WaitsLongerForAnOutcomeAfterEachSlowAnswer) {
   EXPECT_EQ(outcome.get().step, kStep);
 }
 
-TEST_F(ClientTest, SendsZerosForPaddingWithoutReadingItsRows) {
+TEST_F(ClientTest, NeitherReadsNorSendsTheRowsOfPadding) {
+  hidden_size_ = 2048;  // A row fills a page.
   Connect();
-  constexpr std::size_t kTokenCount = 20'000;
-  constexpr std::size_t kByteCount = kTokenCount * 2 * kHiddenSize;
-  void* const rows = mmap(nullptr, kByteCount, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  const std::vector<std::int32_t> expert_ids(2 * kTokenCount, -1);
-  const std::vector<float> weights(2 * kTokenCount);
-  const TokenBatch batch{1,  kTokenCount, {static_cast<const std::byte*>(rows), kByteCount},
-                         {}, expert_ids,  weights};
-  PendingStep step = client_->Submit({&batch, 1});
-  for (std::size_t byte_count = 0; byte_count < kByteCount;) {
-    const ByteView received = nodes_[1]->Receive<TokenRows>().rows;
-    ASSERT_THAT(received, Each(0));
-    byte_count += received.size();
+  constexpr std::size_t kTokenCount = 200;
+  constexpr std::size_t kRowBytes = 4096;
+  auto* const rows = static_cast<std::byte*>(
+      mmap(nullptr, kTokenCount * kRowBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  std::vector<std::int32_t> expert_ids(2 * kTokenCount, -1);
+  const std::vector<std::uint32_t> tokens = {3, 4, 100, 198};
+  Bytes expected_rows;
+  for (const std::size_t token : tokens) {
+    ASSERT_EQ(mprotect(rows + token * kRowBytes, kRowBytes, PROT_READ | PROT_WRITE), 0);
+    std::memset(rows + token * kRowBytes, static_cast<int>(token), kRowBytes);
+    expected_rows.insert(expected_rows.end(), kRowBytes, token);
+    expert_ids[2 * token + 1] = 0;
   }
-  step.Cancel();
-  munmap(rows, kByteCount);
+  const std::vector<float> weights(2 * kTokenCount);
+  std::vector<std::uint16_t> output(kTokenCount * hidden_size_, kOne);
+  const TokenBatch batch{1,       kTokenCount, {rows, kTokenCount * kRowBytes}, {}, expert_ids,
+                         weights, output};
+  PendingStep step = client_->Submit({&batch, 1});
+  EXPECT_TRUE(std::ranges::equal(nodes_[1]->Receive<TokenRows>().rows, expected_rows));
+  std::vector<std::uint16_t> expected_output(output.size());
+  for (const std::uint32_t token : tokens) {
+    nodes_[1]->Send(ResultRow{0, {token, 0, MakeRow(kTwo, hidden_size_)}});
+    std::fill_n(&expected_output[std::size_t{token} * hidden_size_], hidden_size_, kTwo);
+  }
+  std::ignore = step.GetOutputs();
+  EXPECT_TRUE(output == expected_output);
+  munmap(rows, kTokenCount * kRowBytes);
 }
 
 TEST_F(ClientTest, EndsItsExpertCallsBeforeAnInterruptedCloseThrows) {

@@ -119,6 +119,7 @@ void ConnectionPool::Stop() {
 void ConnectionPool::StartWriting(std::span<const std::size_t> indexes) {
   if (indexes.size() > kMaxDirectWriteCount) return WakeLoops();
   for (const std::size_t index : indexes) connections_[index]->StartWriting();
+  for (const std::size_t index : indexes) connections_[index]->WritePadding();
 }
 
 void ConnectionPool::WakeLoops() {
@@ -138,6 +139,7 @@ ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connect
 void ConnectionPool::WriteOutput(EventLoop& loop) {
   if (!loop.has_output || !loop.has_output.exchange(false)) return;
   for (RankConnection* connection : loop.connections) connection->StartWriting();
+  for (RankConnection* connection : loop.connections) connection->WritePadding();
 }
 
 ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {

@@ -42,8 +42,8 @@ class ConnectionPool {
   [[nodiscard]] bool IsPolling() const { return polling_thread_count_ > 0; }
   void Start();
   void Stop();
-  // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
-  // many.
+  // Calls StartWriting and WritePadding on the connections in `indexes`, or has their threads do so
+  // if they are many.
   void StartWriting(std::span<const std::size_t> indexes);
 
   [[nodiscard]] RankConnection& operator[](std::size_t rank_index) {

@@ -76,6 +76,7 @@ void RankConnection::CloseSocket() {
   reply_batches_.clear();
   uploads_.clear();
   downloads_.clear();
+  padded_steps_.clear();
   dispatches_.clear();
   expert_requests_.clear();
   has_open_requests_ = false;
@@ -160,7 +161,7 @@ void RankConnection::HandleResultRow(const ResultRow& row, ConnectionEvents& eve
     ++row_counts.back().count;
   }
   if (rank.results.GetMissingCount() > 0) return;
-  ReplaceUnsentRowsWithZeros(*step);
+  CopyUnsentRows(*step);  // Only a faulty node leaves any.
   events.completed_steps.push_back(step);
   downloads_.erase(found);
 }
@@ -274,10 +275,8 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
   rank.expert_ids = std::move(submit.expert_ids);
   if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
   if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
-  if (rank.results.GetMissingCount() == 0) {
-    ReplaceUnsentRowsWithZeros(*step);
-    return true;
-  }
+  if (rank.padding) padded_steps_.push_back(step);
+  if (rank.results.GetMissingCount() == 0) return true;
   downloads_.push_back({submit.index, step});
   return false;
 }
@@ -285,6 +284,13 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
 void RankConnection::StartWriting() {
   const std::lock_guard lock(mutex_);
   if (stream_) Write();
+}
+
+void RankConnection::WritePadding() {
+  std::unique_lock lock(mutex_);
+  const std::vector<StepPointer> steps = std::exchange(padded_steps_, {});
+  lock.unlock();
+  for (const StepPointer& step : steps) step->rank_steps[index_].padding->WriteZeros();
 }
 
 void RankConnection::Write() {
@@ -303,7 +309,7 @@ void RankConnection::Write() {
     QueueRows(uploads_.front());
     const RankStep& rank = uploads_.front().step->rank_steps[index_];
     if (!rank.row_copy.empty()) stream_->CopyBorrowedBytes();  // The step may be gone before them.
-    if (rank.rows.empty() && rank.padding_row_count == 0) uploads_.pop_front();
+    if (rank.rows.empty()) uploads_.pop_front();
     stream_->Flush();
   }
 }
@@ -322,38 +328,33 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
   RankStep& rank = upload.step->rank_steps[index_];
   const std::size_t row_bytes = GetRowBytes(*upload.step);
   const std::size_t value_bytes = GetInputRowBytes(*upload.step);
-  const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
-                                           rank.rows.size() / value_bytes + rank.padding_row_count);
-  stream_->Append(EncodeMessageHead(TokenRows{.index = upload.index}, token_count * row_bytes));
-  if (rank.padding_row_count > 0) {
-    rank.padding_row_count -= token_count;
-    std::fill_n(stream_->AppendSpace(token_count * row_bytes), token_count * row_bytes, 0);
-    return;
+  const std::size_t scale_bytes = row_bytes - value_bytes;
+  const std::span unsent_tokens = std::span(rank.routed_tokens).subspan(rank.sent_count);
+  const std::span tokens = unsent_tokens.first(
+      std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1), unsent_tokens.size()));
+  stream_->Append(EncodeMessageHead(TokenRows{.index = upload.index}, tokens.size() * row_bytes));
+  for (std::size_t begin = 0, end = 0; begin < tokens.size(); begin = end) {
+    // Adjacent rows without separate scales take one copy.
+    ++end;
+    while (scale_bytes == 0 && end < tokens.size() && tokens[end] == tokens[end - 1] + 1) ++end;
+    const std::size_t offset = tokens[begin] - rank.first_token;
+    stream_->AppendBorrowed(rank.rows.subspan(offset * value_bytes, (end - begin) * value_bytes));
+    stream_->AppendBorrowed(rank.scales.subspan(offset * scale_bytes, scale_bytes));
   }
-  const auto take_bytes = [](ByteView& bytes, std::size_t count) {
-    return std::exchange(bytes, bytes.subspan(count)).first(count);
-  };
-  if (rank.scales.empty()) {
-    stream_->AppendBorrowed(take_bytes(rank.rows, token_count * row_bytes));
-  } else {
-    for (std::size_t token = 0; token < token_count; ++token) {
-      stream_->AppendBorrowed(take_bytes(rank.rows, value_bytes));
-      stream_->AppendBorrowed(take_bytes(rank.scales, row_bytes - value_bytes));
-    }
-  }
-  if (rank.rows.empty() && rank.row_copy.empty()) rank.upload_end = Clock::now();
-}
-
-void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
-  stream_.value().CopyBorrowedBytes();
-  RankStep& rank = step.rank_steps[index_];
-  rank.padding_row_count += rank.rows.size() / GetInputRowBytes(step);
+  rank.sent_count += tokens.size();
+  if (rank.sent_count < rank.routed_tokens.size()) return;
   rank.rows = rank.scales = {};
+  if (rank.row_copy.empty()) rank.upload_end = Clock::now();
 }
 
-void RankConnection::CopyUnsentRows(RankStep& rank) {
+void RankConnection::CopyUnsentRows(ClientStep& step) {
+  RankStep& rank = step.rank_steps[index_];
   if (stream_) stream_->CopyBorrowedBytes();
   if (rank.rows.empty() || !rank.row_copy.empty()) return;
+  const std::uint32_t first_token = rank.routed_tokens[rank.sent_count];
+  const std::size_t offset = first_token - std::exchange(rank.first_token, first_token);
+  rank.rows = rank.rows.subspan(offset * GetInputRowBytes(step));
+  rank.scales = rank.scales.subspan(offset * (GetRowBytes(step) - GetInputRowBytes(step)));
   rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
   rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
   rank.rows = ByteView(rank.row_copy).first(rank.rows.size());
@@ -362,7 +363,7 @@ void RankConnection::CopyUnsentRows(RankStep& rank) {
 void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
   const std::lock_guard lock(mutex_);
   if (continues) {
-    CopyUnsentRows(step.rank_steps[index_]);
+    CopyUnsentRows(step);
     return step.rank_steps[index_].results.ReleaseOutput();
   }
   if (stream_) stream_->CopyBorrowedBytes();

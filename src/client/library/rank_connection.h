@@ -59,6 +59,8 @@ class RankConnection {
   bool QueueSubmit(const StepPointer& step, Submit submit);
   // Writes messages and rows until the shared memory is full; the node then asks for the rest.
   void StartWriting();
+  // Follows StartWriting, and writes the zeros of the submitted steps' padding.
+  void WritePadding();
   [[nodiscard]] bool HasUnsentMessages();
 
   // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged.
@@ -101,9 +103,7 @@ class RankConnection {
   // Precedes the end of a read's views.
   void FinishRequests(ConnectionEvents& events);
   void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
-  void CopyUnsentRows(RankStep& rank);
-  // For a rank that has all of its results, so that the node does not read its other rows.
-  void ReplaceUnsentRowsWithZeros(ClientStep& step);
+  void CopyUnsentRows(ClientStep& step);
   [[nodiscard]] std::size_t GetRowBytes(const ClientStep& step) const;
   // Of a row in RankStep::rows, which lacks its scales if those are separate.
   [[nodiscard]] std::size_t GetInputRowBytes(const ClientStep& step) const;
@@ -122,6 +122,7 @@ class RankConnection {
   std::deque<std::shared_ptr<ReplyBatch>> reply_batches_;  // Empty unless `stream_` has output.
   std::deque<AttachedStep> uploads_;                       // Those with unsent rows.
   std::deque<AttachedStep> downloads_;                     // Those with missing result rows.
+  std::vector<StepPointer> padded_steps_;                  // For WritePadding.
   std::map<CallIndex, Dispatch> dispatches_;
   std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
   std::vector<ExpertRequests> expert_requests_;         // Those that wait for their ExpertBatchEnd.

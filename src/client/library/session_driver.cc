@@ -165,6 +165,7 @@ void SessionDriver::HandleCallChanged(const CallPointer& call) {
 }
 
 void SessionDriver::ReleaseMemory(ClientStep& step) {
+  step.FinishPadding();
   for (std::size_t index = 0; index < step.rank_steps.size(); ++index) {
     if (step.ranks[index].digest && !step.error) continue;  // The connection has released it.
     connections_[index].ReleaseStep(step, /*continues=*/false);
@@ -180,6 +181,7 @@ void SessionDriver::ReleaseMemory(ClientStep& step) {
 
 void SessionDriver::DiscardStep(ClientStep& step) {
   session_.DiscardCall(step);
+  step.FinishPadding();
   for (std::size_t index = 0; index < step.rank_steps.size(); ++index) {
     connections_[index].ReleaseStep(step, /*continues=*/true);
     if (!step.id) continue;
@@ -296,7 +298,8 @@ void SessionDriver::RunFetch(const FetchTask& task, const std::stop_token& stop)
                    group_.settings.hidden_size,
                    {static_cast<std::uint16_t*>(storage.get()), element_count},
                    storage};
-        results.MarkPadding(step.rank_steps[task.rank_index].expert_ids, group_.settings.top_k);
+        PaddingWriter(results.MarkPadding(step.rank_steps[task.rank_index].routed_tokens))
+            .WriteZeros();
       }
       if (fetched.reply.client == group_.session.client.id) results.AddMissingRows(fetched.output);
       session.HandleFetchReply(step, task.rank_index, fetched.reply, results.GetDigest());

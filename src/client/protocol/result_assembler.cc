@@ -1,6 +1,7 @@
 #include "client/protocol/result_assembler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/backlog_copy.h"
 #include "numeric/partial_sum.h"
@@ -19,11 +20,20 @@ ResultAssembler::ResultAssembler(int rank, int hidden_size, std::span<std::uint1
   output_.refused_slots.resize(output_.token_count);
 }
 
-void ResultAssembler::MarkPadding(std::span<const ExpertId> expert_ids, int top_k) {
-  for (std::size_t token = 0; token < states_.size(); ++token) {
-    const auto slots = expert_ids.subspan(token * top_k, top_k);
-    if (std::ranges::all_of(slots, [](ExpertId id) { return id == kNoExpert; })) StoreZeros(token);
+std::vector<std::span<std::uint16_t>> ResultAssembler::MarkPadding(
+    std::span<const std::uint32_t> routed_tokens) {
+  std::vector<std::span<std::uint16_t>> regions;
+  std::size_t begin = 0;
+  for (std::size_t index = 0; index <= routed_tokens.size(); ++index) {
+    const std::size_t end = index < routed_tokens.size() ? routed_tokens[index] : states_.size();
+    if (end > begin) {
+      std::ranges::fill(std::span(states_).subspan(begin, end - begin), RowState::kStored);
+      regions.push_back(output_.output.subspan(begin * hidden_size_, (end - begin) * hidden_size_));
+    }
+    begin = end + 1;
   }
+  missing_count_ = routed_tokens.size();
+  return regions;
 }
 
 bool ResultAssembler::AddRow(const TokenResult& result) {
@@ -61,19 +71,16 @@ void ResultAssembler::AddMissingRows(const RankOutput& source) {
 }
 
 void ResultAssembler::FillMissingRows() {
-  for (std::size_t token = 0; token < states_.size(); ++token) StoreZeros(token);
+  for (std::size_t token = 0; token < states_.size(); ++token) {
+    if (std::exchange(states_[token], RowState::kStored) == RowState::kMissing)
+      std::fill_n(&output_.output[token * hidden_size_], hidden_size_, 0);
+  }
+  missing_count_ = 0;
 }
 
 void ResultAssembler::ReleaseOutput() {
   output_.output = {};
   output_.storage.reset();
-}
-
-void ResultAssembler::StoreZeros(std::size_t token) {
-  if (states_[token] != RowState::kMissing) return;
-  states_[token] = RowState::kStored;
-  --missing_count_;
-  if (!output_.output.empty()) std::fill_n(&output_.output[token * hidden_size_], hidden_size_, 0);
 }
 
 }  // namespace hulmesh

@@ -16,13 +16,15 @@ class ResultAssembler {
   ResultAssembler(int rank, int hidden_size, std::span<std::uint16_t> output,
                   std::shared_ptr<void> storage);
 
-  // Stores zeros for the tokens whose `top_k` entries of `expert_ids` are all kNoExpert.
-  void MarkPadding(std::span<const ExpertId> expert_ids, int top_k);
+  // Expects rows only for the ascending `routed_tokens`. Returns the parts of the output that
+  // belong to the others, and that the caller must fill with zeros.
+  [[nodiscard]] std::vector<std::span<std::uint16_t>> MarkPadding(
+      std::span<const std::uint32_t> routed_tokens);
   // Returns false, and ignores `result`, if the token has a row. Throws CorruptData.
   bool AddRow(const TokenResult& result);
   // Adds the rows of `source`, which has the same shape, for the tokens that have none.
   void AddMissingRows(const RankOutput& source);
-  // Takes the tokens without a row for padding. Their rows become zeros, like those of MarkPadding.
+  // Takes the tokens without a row for padding. Their rows become zeros.
   void FillMissingRows();
   // From now on, only hashes the rows.
   void ReleaseOutput();
@@ -33,8 +35,6 @@ class ResultAssembler {
 
  private:
   enum class RowState : std::uint8_t { kMissing, kStored };
-
-  void StoreZeros(std::size_t token);
 
   RankOutput output_;
   std::size_t hidden_size_ = 0;

@@ -502,7 +502,7 @@ TEST_F(OneCallSourceTest, DropsMovedExpertOnlyAfterItsOpenRequests) {
   EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
 }
 
-// Only the first and the last token of a batch of 2 MiB are not padding. Half of it has arrived.
+// Only the first and the last token of a batch are not padding. The first one's row has arrived.
 class UploadTest : public OneCallSourceTest {
  public:
   static constexpr std::uint32_t kTokenCount = 1 << 16;
@@ -517,7 +517,7 @@ class UploadTest : public OneCallSourceTest {
     AppendHalf();
   }
   void AppendHalf() {
-    GetExchange(0).AppendRows(kCall, Bytes(1 << 20));
+    GetExchange(0).AppendRows(kCall, Bytes(config.GetResultRowBytes()));
     RunUntilIdle();
   }
   void ExpectLastResult(float value) {

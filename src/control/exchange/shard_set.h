@@ -27,7 +27,8 @@ class ShardSet {
 
   [[nodiscard]] std::size_t GetCount() const { return channels_.size(); }
   [[nodiscard]] ShardChannel& GetChannel(std::size_t index) const { return *channels_[index]; }
-  // A token stays on this shard on every machine, so only its source decides.
+  // A token stays on this shard on every machine, so only its source decides. Neither
+  // `token_index` nor `token_count` counts padding.
   [[nodiscard]] std::size_t SelectShard(MachineId source, std::uint32_t token_index,
                                         std::uint32_t token_count) const {
     const std::size_t count = GetCount() - (rule_ ? 1 : 0);

@@ -1,7 +1,6 @@
 #include "control/exchange/source_tracker.h"
 
 #include "protocol/model_mismatch.h"
-#include "routing/route.h"
 
 namespace hulmesh {
 
@@ -186,12 +185,10 @@ void SourceTracker::OpenShardSources() {
   const std::shared_ptr<const SourceBatch> batch = batch_;
   if (batch->HasAllRows()) batch_.reset();
   std::vector<std::vector<std::uint32_t>> token_indexes(shards.GetCount());
-  std::uint32_t row_count = 0;
-  for (std::uint32_t token_index = 0; token_index < batch->GetTokenCount(); ++token_index) {
-    if (IsPaddingToken(batch->GetExpertIds(token_index))) continue;
-    token_indexes[shards.SelectShard(context_.machine, token_index, batch->GetTokenCount())]
-        .push_back(token_index);
-    ++row_count;
+  const std::uint32_t row_count = batch->GetRoutedTokens().size();
+  for (std::uint32_t row_index = 0; row_index < row_count; ++row_index) {
+    token_indexes[shards.SelectShard(context_.machine, row_index, row_count)].push_back(
+        batch->GetRoutedTokens()[row_index]);
   }
   phase_ = Phase::kStoring;
   if (tag_.IsDurable())
@@ -201,7 +198,7 @@ void SourceTracker::OpenShardSources() {
     if (token_indexes[index].empty()) continue;
     shards.GetChannel(index).SendCommand(
         shard_command::OpenSource{id_, tag_, connection_, batch, std::move(token_indexes[index]),
-                                  worker_deadline_, batch_ ? batch->GetRowCount() : UINT32_MAX});
+                                  worker_deadline_, batch->GetFirstMissingToken()});
   }
 }
 

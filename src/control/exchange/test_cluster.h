@@ -53,7 +53,8 @@ class TestMachine final : public ShardEnvironment, public ResultWriter {
     }
     exchange = std::make_unique<Exchange>(
         ExchangeContext{config, machine, registry, ShardSet(channels), *this, memory,
-                        std::bind_front(&TestMachine::HandleMessages, this), now});
+                        std::bind_front(&TestMachine::HandleMessages, this), now,
+                        /*min_overlapped_bytes=*/1});
   }
 
   [[nodiscard]] std::size_t GetOpenTokenCount() const {
@@ -248,8 +249,10 @@ class ExchangeCluster {
   void StartCall(MachineId rank, const Submit& submit, Time worker_deadline = {}) {
     const CallId call{kJob, submit.index};
     GetExchange(rank).OpenSource(call, kCaller, 1, submit);
+    const std::size_t row_count =
+        ListRoutedTokens<ExpertId>(submit.expert_ids, config.top_k).size();
     GetExchange(rank).AppendRows(
-        call, Bytes(submit.token_count * GetDispatchRowBytes(submit.dtype, config.hidden_size)));
+        call, Bytes(row_count * GetDispatchRowBytes(submit.dtype, config.hidden_size)));
     GetExchange(rank).StartSource(call, worker_deadline);
     RunUntilIdle();
   }

@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "protocol/limits.h"
 #include "protocol/model_mismatch.h"
+#include "protocol/padding.h"
 
 namespace hulmesh {
 namespace {
@@ -88,10 +89,11 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
   call.needs_join = submit.needs_join;
   call.token_count = submit.token_count;
   call.needs_model = submit.token_count > 0 || !call.shape.IsIterationEntry();
-  if (submit.is_two_call && !IsPaddingToken(submit.expert_ids)) call.shape.dtype = submit.dtype;
+  const std::size_t row_count = ListRoutedTokens<ExpertId>(submit.expert_ids, config_.top_k).size();
+  if (submit.is_two_call && row_count > 0) call.shape.dtype = submit.dtype;
   SetTimeout(call, submit.timeout_milliseconds);
   call.allows_delay = submit.allows_delay && call.inquiry_timeout >= kMaxCommitDelay &&
-                      submit.token_count * config_.GetResultRowBytes() <= kMaxDelayedResultBytes;
+                      row_count * config_.GetResultRowBytes() <= kMaxDelayedResultBytes;
   exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
   job_calls->calls.emplace(id.index, std::move(call));
   job_calls->used_end_index = std::max(job_calls->used_end_index, id.index + 1);

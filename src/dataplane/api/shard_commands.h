@@ -51,7 +51,8 @@ struct OpenSource {
   std::vector<std::uint32_t> token_indexes;  // Ascending, not empty, and without padding.
   // Until then, a token whose last host has no worker is retried instead of refused.
   Time worker_deadline{};
-  std::uint32_t row_count = UINT32_MAX;  // The batch's later rows may be read after CompleteSource.
+  // The rows of the tokens from this index on may be read after CompleteSource.
+  std::uint32_t row_count = UINT32_MAX;
 };
 
 // The batch of an open source now has all its rows.

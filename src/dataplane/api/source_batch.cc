@@ -4,6 +4,7 @@
 #include "base/chunk_pool.h"
 #include "base/text.h"
 #include "protocol/limits.h"
+#include "protocol/padding.h"
 
 namespace hulmesh {
 namespace {
@@ -57,29 +58,34 @@ std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId ran
 SourceBatch::SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, Submit submit)
     : submit_(std::move(submit)),
       top_k_(config.top_k),
+      routed_tokens_(ListRoutedTokens<ExpertId>(submit_.expert_ids, top_k_)),
+      row_indexes_(submit_.token_count),
       row_bytes_(GetDispatchRowBytes(submit_.dtype, config.hidden_size)),
       result_bytes_(config.GetResultRowBytes()),
-      memory_(memory) {}
+      memory_(memory) {
+  for (std::uint32_t index = 0; index < routed_tokens_.size(); ++index)
+    row_indexes_[routed_tokens_[index]] = index;
+}
 
 std::optional<Failure> SourceBatch::AllocateRows() {
   // The results wait in memory until they are committed.
   std::optional<Failure> failure = memory_.AdmitBytes(
-      submit_.token_count * (row_bytes_ + result_bytes_), "its batch and the results");
+      routed_tokens_.size() * (row_bytes_ + result_bytes_), "its batch and the results");
   if (failure) return failure;
-  const std::size_t size = submit_.token_count * row_bytes_;
+  const std::size_t size = routed_tokens_.size() * row_bytes_;
   if (size < kMinPooledBytes) {
     chunks_.push_back(std::make_shared_for_overwrite<std::uint8_t[]>(size));
     return std::nullopt;
   }
   static SharedChunkPool pool(kChunkBytes, ChunkPool::PageSize::kAllHuge);
   chunk_row_count_ = kChunkBytes / row_bytes_;
-  while (chunks_.size() * chunk_row_count_ < submit_.token_count)
+  while (chunks_.size() * chunk_row_count_ < routed_tokens_.size())
     chunks_.push_back(pool.AllocateChunk());
   return std::nullopt;
 }
 
 bool SourceBatch::HasFirstRows(std::size_t min_overlapped_bytes) const {
-  const std::size_t missing_count = submit_.token_count - row_count_;
+  const std::size_t missing_count = routed_tokens_.size() - row_count_;
   return missing_count == 0 || (missing_count * row_bytes_ >= min_overlapped_bytes &&
                                 row_count_ * kMaxRowsPerFirstRow >= missing_count);
 }
@@ -93,14 +99,15 @@ std::optional<Failure> SourceBatch::AppendRows(ByteView rows) {
   if (std::optional<Failure> failure = memory_.UseBytes(rows.size(), "the next rows of its batch"))
     return failure;
   const std::size_t row_count = row_count_ + rows.size() / row_bytes_;
-  Require<CorruptData>(rows.size() % row_bytes_ == 0 && row_count <= submit_.token_count,
-                       "{} bytes of rows do not fit token_count={} with {} bytes a row",
-                       row_count_ * row_bytes_ + rows.size(), submit_.token_count, row_bytes_);
+  Require<CorruptData>(
+      rows.size() % row_bytes_ == 0 && row_count <= routed_tokens_.size(),
+      "{} bytes of rows do not fit the {} tokens that are not padding, with {} bytes a row",
+      row_count_ * row_bytes_ + rows.size(), routed_tokens_.size(), row_bytes_);
   while (row_count_ < row_count) {
     const std::size_t count =
         std::min(row_count - row_count_, chunk_row_count_ - row_count_ % chunk_row_count_);
     CopyToBacklog(rows.first(count * row_bytes_), GetRowAddress(row_count_),
-                  submit_.token_count * row_bytes_);
+                  routed_tokens_.size() * row_bytes_);
     rows = rows.subspan(count * row_bytes_);
     row_count_ += count;
   }

@@ -15,7 +15,7 @@ namespace hulmesh {
 
 // The node's private copy of one rank's input in one call. The control plane fills it, and tells
 // the shards which rows they may read. They may use the other const methods, except those on the
-// rows' count.
+// arrival of rows. Padding has no row.
 class SourceBatch {
  public:
   // Takes the tokens of a valid `submit`. `memory` must outlive the batch.
@@ -24,14 +24,19 @@ class SourceBatch {
   // Admits the rows and their results. It must succeed before AppendRows. These three fail if the
   // node lacks the memory.
   [[nodiscard]] std::optional<Failure> AllocateRows();
-  // Throws CorruptData if `rows` are not whole rows within the token count.
+  // Throws CorruptData if `rows` are not whole rows of the remaining tokens.
   [[nodiscard]] std::optional<Failure> AppendRows(ByteView rows);
   // Precedes the allocation of one result.
   [[nodiscard]] std::optional<Failure> UseResultMemory() const;
 
   [[nodiscard]] std::uint32_t GetTokenCount() const { return submit_.token_count; }
-  [[nodiscard]] std::uint32_t GetRowCount() const { return row_count_; }
-  [[nodiscard]] bool HasAllRows() const { return row_count_ == submit_.token_count; }
+  // Returns the ascending indexes of the tokens that are not padding.
+  [[nodiscard]] std::span<const std::uint32_t> GetRoutedTokens() const { return routed_tokens_; }
+  [[nodiscard]] bool HasAllRows() const { return row_count_ == routed_tokens_.size(); }
+  // Returns the index of the first token whose row has not arrived, or UINT32_MAX.
+  [[nodiscard]] std::uint32_t GetFirstMissingToken() const {
+    return HasAllRows() ? UINT32_MAX : routed_tokens_[row_count_];
+  }
   // Returns whether sending should begin. The first rows of a large batch keep the links busy until
   // the others have arrived, if those have at least `min_overlapped_bytes`.
   [[nodiscard]] bool HasFirstRows(std::size_t min_overlapped_bytes) const;
@@ -44,16 +49,18 @@ class SourceBatch {
     return std::span(submit_.weights).subspan(token_index * top_k_, top_k_);
   }
   [[nodiscard]] ByteView GetRow(std::size_t token_index) const {
-    return {GetRowAddress(token_index), row_bytes_};
+    return {GetRowAddress(row_indexes_[token_index]), row_bytes_};
   }
 
  private:
-  [[nodiscard]] std::uint8_t* GetRowAddress(std::size_t token_index) const {
-    return &chunks_[token_index / chunk_row_count_][token_index % chunk_row_count_ * row_bytes_];
+  [[nodiscard]] std::uint8_t* GetRowAddress(std::size_t row_index) const {
+    return &chunks_[row_index / chunk_row_count_][row_index % chunk_row_count_ * row_bytes_];
   }
 
   const Submit submit_;
   const std::size_t top_k_;
+  const std::vector<std::uint32_t> routed_tokens_;
+  std::vector<std::uint32_t> row_indexes_;  // By token: its index in `routed_tokens_`.
   const std::size_t row_bytes_;
   const std::size_t result_bytes_;
   mutable MemoryReservation memory_;  // For the rest of the rows and of their results.

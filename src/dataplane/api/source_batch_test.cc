@@ -14,7 +14,11 @@ TEST(SourceBatchTest, KeepsRowsWhoseMessagesCrossChunks) {
   for (const std::uint32_t token_count : {1, 100, 401}) {
     Bytes rows(token_count * row_bytes);
     std::ranges::generate(rows, std::minstd_rand(token_count));
-    SourceBatch batch(config, memory, {.dtype = DispatchDtype::kBf16, .token_count = token_count});
+    SourceBatch batch(
+        config, memory,
+        {.dtype = DispatchDtype::kBf16,
+         .token_count = token_count,
+         .expert_ids = std::vector<ExpertId>(std::size_t{token_count} * config.top_k)});
     ASSERT_FALSE(batch.AllocateRows());
     ByteView remaining = rows;
     for (std::size_t row_count = 1; !remaining.empty(); row_count *= 3) {
@@ -28,6 +32,24 @@ TEST(SourceBatchTest, KeepsRowsWhoseMessagesCrossChunks) {
                                      ByteView(rows).subspan(index * row_bytes, row_bytes)));
     }
   }
+}
+
+TEST(SourceBatchTest, TakesNeitherRowsNorMemoryForPadding) {
+  const ClusterConfig config{.top_k = 1, .hidden_size = 7168};
+  MemoryAdmission memory([] { return std::uint64_t{1} << 30U; }, 0);
+  Submit submit{.token_count = kMaxBatchTokenCount};  // Rows and results of 3.5 GiB.
+  submit.expert_ids.assign(submit.token_count, kNoExpert);
+  submit.expert_ids[5] = submit.expert_ids[9] = 0;
+  SourceBatch batch(config, memory, submit);
+  ASSERT_FALSE(batch.AllocateRows());
+  for (const std::uint32_t token_index : {5, 9}) {
+    EXPECT_EQ(batch.GetFirstMissingToken(), token_index);
+    const Bytes row(config.GetResultRowBytes(), token_index);
+    ASSERT_FALSE(batch.AppendRows(row));
+    EXPECT_TRUE(std::ranges::equal(batch.GetRow(token_index), row));
+  }
+  EXPECT_TRUE(batch.HasAllRows());
+  EXPECT_THROW(std::ignore = batch.AppendRows(Bytes(config.GetResultRowBytes())), CorruptData);
 }
 
 }  // namespace

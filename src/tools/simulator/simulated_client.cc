@@ -247,7 +247,13 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   const SimulationOptions& simulation = cluster_.GetOptions();
   const std::size_t message_bytes =
       std::max(simulation.rows_message_bytes / row_bytes, 1UL) * row_bytes;
-  for (ByteView rows = data.input.rows; !rows.empty();) {
+  Bytes routed_rows;
+  for (const std::size_t token :
+       ListRoutedTokens<ExpertId>(data.input.expert_ids, cluster_.GetConfig().top_k)) {
+    const ByteView row = ByteView(data.input.rows).subspan(token * row_bytes, row_bytes);
+    routed_rows.insert(routed_rows.end(), row.begin(), row.end());
+  }
+  for (ByteView rows = routed_rows; !rows.empty();) {
     const std::size_t size = std::min(rows.size(), message_bytes);
     SendMessage(rank_index, EncodeClientMessage(TokenRows{submit.index, rows.first(size)}));
     rows = rows.subspan(size);
