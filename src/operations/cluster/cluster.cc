@@ -453,6 +453,14 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
       !missing.machines.empty() && !running_config) {
     AnnounceHostToQuorum(state_directory, config);  // etcd may have had no quorum before.
   }
+  if (is_new && has_other_hosts && options.last_stage == LaunchStage::kServing &&
+      !missing.machines.empty()) {
+    // The host's first reads of the records belong to the start, and not to the first steps.
+    RetryUntil(ReadClock() + kRestartGracePeriod, [&] {
+      const Deployment latest = LoadDeployment(state_directory);
+      return !latest.has_unpublished_address && latest.etcd_generation != 0;
+    });
+  }
   fs::remove(GetUnusedMarkerPath(state_directory));
   CreateStartReserve(state_directory);
   return {

@@ -58,12 +58,16 @@ void DeploymentWatcher::ConfirmSettings() {
 }
 
 void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
+  bool has_polled_since_serving = false;
   while (!stop_token.stop_requested()) {
     const bool had_settings_request = has_settings_request_;
     const bool had_served = has_served_;
     try {
       ReloadFile();
-      const bool polls = ClaimPoll();
+      // A node that begins to serve shows that etcd has a quorum, which an earlier poll may have
+      // missed.
+      const bool polls = ClaimPoll(had_served && !has_polled_since_serving && version_.empty());
+      has_polled_since_serving |= had_served && polls;
       if (!had_served && (had_settings_request || (polls && deployment_.has_unchecked_settings))) {
         // Only a node that repeats the check in each round may rely on it.
         has_matching_settings_ = TryCheckSettings() && had_settings_request;
@@ -193,7 +197,7 @@ void DeploymentWatcher::AdoptUnsavedDeployment(const Deployment& deployment) {
 // The lock file names the node that polled last, and its time is that of the poll. Two nodes that
 // claim it together only cause one more poll. A poller that is later than the timeout of its
 // request is taken for dead or paused.
-bool DeploymentWatcher::ClaimPoll() {
+bool DeploymentWatcher::ClaimPoll(bool is_due) {
   const fs::path path = GetDeploymentLockPath(state_directory_);
   if (MachineId poller = 0; std::ifstream(path) >> poller) {
     const Duration interval =
@@ -201,7 +205,10 @@ bool DeploymentWatcher::ClaimPoll() {
     const Duration age =
         std::chrono::abs(fs::file_time_type::clock::now() - fs::last_write_time(path));
     if (poller != machine_) gateway_.reset();
-    if (age < interval + (poller == machine_ ? 0s : EtcdConnection::kTransferTimeout)) return false;
+    if (poller == machine_ ? age < interval && !is_due
+                           : age < interval + EtcdConnection::kTransferTimeout) {
+      return false;
+    }
   }
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open {}", path.native()));
@@ -233,6 +240,11 @@ void DeploymentWatcher::PollEtcd() {
   }
   if (version == version_ && peer_urls == peer_urls_) return;
   SynchronizeRecords();
+  // The first hosts write the records while the others read them.
+  if (version_.empty()) {
+    const std::string first_version = std::exchange(version, ReadDeploymentVersion(*gateway_));
+    if (version != first_version) SynchronizeRecords();
+  }
   UpdateDeployment(state_directory_, [&](const Deployment& deployment) {
     if (deployment.successor_ip.empty()) UpdatePeerUrls(state_directory_, deployment, *gateway_);
   });

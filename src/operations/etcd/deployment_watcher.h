@@ -49,8 +49,9 @@ class DeploymentWatcher {
   void ReloadFile();
   void AdoptDeployment(const Deployment& deployment);
   void AdoptUnsavedDeployment(const Deployment& deployment);
-  // Returns whether this node polls for its host now.
-  [[nodiscard]] bool ClaimPoll();
+  // Returns whether this node polls for its host now. With `is_due`, the host's poller does so
+  // before its interval has passed.
+  [[nodiscard]] bool ClaimPoll(bool is_due);
   void PollEtcd();
   void SearchForMovedMembers();
   void ResolveEtcdHosts();
