@@ -3,12 +3,13 @@
 import contextlib
 import fcntl
 import os
-import random
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
+
+from loopback_networks import reserve_loopback_network
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
 # The clients of a test, also those in its subprocesses, are one launch.
@@ -21,6 +22,12 @@ def hulmesh_path():
     return Path(os.environ.get("HULMESH_PROGRAM", BUILD_DIRECTORY / "bin" / "hulmesh")).resolve()
 
 
+def print_etcd_logs(directory):
+    """Adds the hosts in `directory` to a failure's report, before the test removes them."""
+    for path in sorted(directory.glob("*/etcd/*/etcd.log")):
+        print(path, *path.read_text(errors="replace").splitlines()[-8:], sep="\n  ")
+
+
 @pytest.fixture(scope="session")
 def run_hulmesh(hulmesh_path):
     """Returns a function that runs the program and, with check=True, expects exit code 0."""
@@ -30,6 +37,8 @@ def run_hulmesh(hulmesh_path):
         process = subprocess.run(
             command, capture_output=True, text=True, timeout=timeout, **options
         )
+        if check and process.returncode != 0 and "--state-dir" in command:
+            print_etcd_logs(Path(command[command.index("--state-dir") + 1]).parent)
         if check:
             assert process.returncode == 0, f"{command}\n{process.stdout}\n{process.stderr}"
         return process
@@ -67,7 +76,7 @@ def start_cluster(run_hulmesh):
 @pytest.fixture
 def start_host(tmp_path, run_hulmesh):
     """Returns a function that runs `up` for one of the hosts a, b and c of `tmp_path`/hosts."""
-    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    network = reserve_loopback_network()
     lines = [f"{name} {network}.{index + 1}\r\n" for index, name in enumerate("abc")]
     (tmp_path / "hosts").write_text("".join(lines), encoding="utf-8-sig")
     for name in ("keys", "other_keys"):

@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import subprocess
 import sys
 import tempfile
@@ -15,6 +14,7 @@ import congested_uplink
 import faulty_cables
 import faulty_host_port
 import saturated_network
+from loopback_networks import reserve_loopback_network
 
 SMALL_CLUSTER = ("--torus", "2x2x1", "--experts", 8, "--hidden", 64)
 
@@ -106,7 +106,7 @@ def test_miswired_cable_is_reported_with_both_ends(run_in_namespaces):
 def test_wired_cluster_on_one_host_serves_and_refuses_link_faults(
     start_cluster, run_hulmesh, tmp_path
 ):
-    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    network = reserve_loopback_network()
     ends = [end for cable in real_links.list_cables([2, 2, 1]) for end in cable]
     path = tmp_path / "wiring"
     path.write_text(

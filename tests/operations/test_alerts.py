@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import json
-import random
 import re
 import subprocess
 import time
@@ -14,6 +13,7 @@ from urllib.parse import urlencode, urlsplit
 import pytest
 
 import hulmesh
+from loopback_networks import reserve_loopback_network
 from python_support import define_cluster_fixture, make_batches, wait_until
 
 RULES_PATH = Path(__file__).resolve().parents[2] / "deploy/prometheus/alerts.yml"
@@ -45,7 +45,7 @@ class Prometheus:
 @pytest.fixture
 def prometheus(cluster, start_dashboard, run_hulmesh, tmp_path):
     """Scrapes a second target too, with a wrong token. No alert waits for its `for`."""
-    address = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}.1"
+    address = reserve_loopback_network() + ".1"
     keys = tmp_path / "keys"
     (tmp_path / "hosts").write_text(f"exporter {address}\n")
     run_hulmesh("credentials", "--host-file", tmp_path / "hosts", "--output", keys)

@@ -1,7 +1,6 @@
 """Copies on real processes: they avoid a slow disk, and lie in different racks."""
 
 import contextlib
-import random
 import shutil
 import subprocess
 import time
@@ -10,6 +9,7 @@ import numpy as np
 import pytest
 
 import hulmesh
+from loopback_networks import reserve_loopback_network
 from python_support import (
     assert_results_equal,
     make_batches,
@@ -117,7 +117,7 @@ def test_steps_are_stored_on_the_last_two_healthy_disks(ranks):
 @pytest.mark.parametrize("lost_rack", [1, 2])
 def test_results_survive_the_loss_of_all_disks_of_a_rack(tmp_path, run_hulmesh, lost_rack):
     # Each host has a slice of the ring, so that every machine has a neighbor in its own rack.
-    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    network = reserve_loopback_network()
     host_path = tmp_path / "hosts"
     host_path.write_text(
         "".join(

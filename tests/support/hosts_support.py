@@ -1,7 +1,6 @@
 """Clusters of several hosts on loopback addresses, with one state directory a host."""
 
 import json
-import random
 import re
 import socket
 import ssl
@@ -10,6 +9,7 @@ from contextlib import closing
 from http.client import HTTPSConnection
 
 import hulmesh
+from loopback_networks import reserve_loopback_network
 from python_support import assert_results_equal, make_batches, wait_until
 
 MIN_RECOVERED_STEP = 10**12
@@ -109,7 +109,7 @@ class CustomHosts(Hosts):
     def __init__(self, directory, run_hulmesh, options, flags):
         super().__init__(directory, None, run_hulmesh)
         self.options, self.flags = options, flags
-        self.network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+        self.network = reserve_loopback_network()
         self.addresses = {name: f"{self.network}.{i + 1}" for i, name in enumerate(options)}
         self.write_host_file()
         self.create_credentials("keys")
