@@ -32,7 +32,24 @@ At first only a successful call ended the failing state. But invalid rows raise 
 | Count a batch only if another replica serves its tokens | A broken only replica would never be replaced |
 | Call the function with a row of zeros | The caller has not asked for that call, and the worker may have dropped its experts |
 | Leave the worker one replica | The router may never prefer it |
-| **Let the state lapse once the worker has no experts** | Chosen. The worker is available but still reported as failing, so the rebalancer keeps each expert's last other host |
+| Let the state lapse once the worker has no experts | Built first. Each reader then had to subtract such a worker, and `drain` (PL803), `place` and `--min-replicas` (PL804) did not |
+| **Keep the state, and let only the search choose the worker** | Chosen. A reader that knows nothing of probation is safe. `KeepServingHosts` turns the search's moves into additions |
+
+## Failing replicas
+
+A worker can raise for some experts only, as when one of its devices has failed (PL660). The state is now kept for each expert of each layer too, under the same rule: a failing replica gets tokens, counts as no host, and replaces none.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Unit | The whole worker | An expert that raises everywhere would disable each worker to which it moves |
+| | An expert in all layers | The successes of other layers would hide a device that holds some layers |
+| | **An expert of one layer** | Chosen, up to 4,096 for a worker, which then fails as a whole |
+| After the replica has moved away | Forget the failure | A search would move it back as the only one, and an expert that raises everywhere would move for ever |
+| | **Keep it until a success** | Chosen. The recovery of a whole worker forgets those that it no longer has |
+| No candidate without a failure | Leave the expert without a host | Invalid rows would make the next crash a permanent outage |
+| | **Repair again, counting all replicas** | Chosen. The expert keeps replicas whose tokens can show the recovery |
+
+The worker's own node refuses the switch to a placement that would leave an expert with only failing replicas, so an explicit placement and an outdated plan are covered too.
 
 ## A wrong guess
 
@@ -41,6 +58,6 @@ The first tests sent tokens from one rank, and never saw the fault: the router u
 ## Costs and limits
 
 - One more client message after a cancellation, and four more bytes in a link state.
-- A worker that raises for only some of its experts counts as serving.
-- `place` and the repair of an expert without a host can make a worker on probation an only replica, like any worker that has had no tokens. While the rebalancer keeps a last host for it, a layer can exceed `--rebalance-slots`.
+- A grouped C++ expert function fails all experts of its call, so a working expert that always shares a call with a broken one counts as failing too.
+- Failing replicas and those of a worker on probation do not count toward `--rebalance-slots`.
 - For two-call jobs the state is per machine: a client without a model counts against every such job that has its rank.

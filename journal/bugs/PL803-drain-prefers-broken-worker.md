@@ -10,11 +10,11 @@ Independent testing of the fix of PL571, on real processes.
 
 ## Cause
 
-A worker on probation counts as serving, and is empty, so the repair preferred it.
+A worker on probation counted as serving, and was empty, so the repair preferred it.
 
 ## Fix
 
-`Drainer::RepairRows` treats a failing worker as no host, on probation or not.
+A worker on probation does not serve; see [PL804](PL804-probation-replaces-replica.md).
 
 ## Cost
 
@@ -22,4 +22,4 @@ A worker on probation counts as serving, and is empty, so the repair preferred i
 
 ## Test
 
-`test_drain_moves_no_expert_to_a_worker_on_probation` in `tests/client/test_worker_state.py`.
+`test_no_command_relies_on_a_worker_on_probation` in `tests/client/test_worker_state.py`.

@@ -231,10 +231,11 @@ class Drainer {
     return FindComponent(snapshot_.config.topology, status_, machines, origin) == machines;
   }
 
-  // While no worker is attached, no step needs one.
+  // While no worker is attached, no step needs one. A failing one cannot recover without experts.
   [[nodiscard]] MachineSet ListUsableHosts() const {
-    return (status_.available_workers.IsEmpty() ? status_.members : status_.available_workers) -
-           status_.suspected;
+    const MachineSet workers =
+        status_.available_workers | (status_.failing_hosts & status_.attached_workers);
+    return (workers.IsEmpty() ? status_.members : workers) - status_.suspected;
   }
 
   // True if `rows` leave a two-call job without an expert until its ranks among `hosts` return.
@@ -260,19 +261,19 @@ class Drainer {
   }
 
   // Returns `rows` without `drained`, and with the serving hosts that each expert needs, as far as
-  // there is room. A machine that is away for now, and has experts, keeps them.
+  // there is room. A machine that is away for now, and has experts, keeps them. So does a failing
+  // worker, which needs tokens to recover.
   [[nodiscard]] PlacementRows RepairRows(PlacementRows rows, const PlacementState& state,
                                          const MachineSet& drained) const {
-    // A worker on probation serves, but must not become an expert's only host.
-    const MachineSet excluded_hosts = drained | state.status.failing_hosts;
-    const MachineSet hosts = state.serving_hosts - excluded_hosts;
+    const MachineSet hosts = state.serving_hosts - drained;
     Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
+    const MachineSet failing_workers = state.status.failing_hosts & state.status.attached_workers;
     ClusterConfig config = state.config;
     config.placement = std::move(rows);
     return RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)},
-                           state.ListTargetLimits(excluded_hosts),
-                           ListHosts(state.config.placement) - hosts - drained,
-                           state.ListHostGroups(drained));
+                           state.ListTargetLimits(drained),
+                           (ListHosts(state.config.placement) | failing_workers) - hosts - drained,
+                           state.ListHostGroups(drained), state.status.failing_replicas);
   }
 
   [[nodiscard]] bool HasAdditionalReplica(const PlacementRows& rows,
@@ -302,7 +303,8 @@ class Drainer {
     const MachineSet absent_machines =
         state.assigned_machines - state.status.members - state.basis.drained;
     if (const MachineSet lost_hosts = ListHosts(rows) - (state.serving_hosts - drained);
-        !lost_hosts.IsEmpty() || !absent_machines.IsEmpty()) {
+        !lost_hosts.IsEmpty() || !absent_machines.IsEmpty() ||
+        !state.status.failing_replicas.IsEmpty()) {
       PlacementRows repaired_rows = RepairRows(rows, state, drained);
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);

@@ -183,7 +183,7 @@ class PlaceCommand {
       PlacementRows rows =
           RepairPlacement(config, hosts, {EstimateExpertCounts()},
                           state.ListTargetLimits(machines - (group.serving_hosts & hosts)),
-                          machines - hosts, groups);
+                          machines - hosts, groups, state.status.failing_replicas);
       const Placement placement(rows, config.GetMachineCount(), config.expert_count,
                                 config.layer_count);
       if (CountMovedSlots(config.MakePlacement(), placement, config.layer_count) > 0) {
@@ -215,6 +215,11 @@ class PlaceCommand {
     PlacementRows rows = HasDemand()        ? SearchRows()
                          : UsesStatistics() ? RefineRows()
                                             : AdaptExistingRows();
+    if (applies_ && (HasDemand() || UsesStatistics())) {
+      rows = KeepServingReplicas(snapshot_.config, std::move(rows),
+                                 serving_hosts_ - snapshot_.status->drained, host_groups_,
+                                 snapshot_.status->failing_replicas);
+    }
     WriteOutput(rows);
     return rows;
   }
@@ -337,8 +342,9 @@ class PlaceCommand {
     // A replica on a machine that has never had a worker serves only two-call jobs.
     if (model_groups_.empty() && !worker_group_.serving_hosts.IsEmpty())
       groups.push_back(worker_group_);
-    config.placement = RepairPlacement(config, GetUsableMachines(), {EstimateExpertCounts()},
-                                       slot_limits_, {}, groups);
+    config.placement =
+        RepairPlacement(config, GetUsableMachines(), {EstimateExpertCounts()}, slot_limits_, {},
+                        groups, snapshot_.status->failing_replicas);
     // A group without room must not prevent the repair of the others.
     if (!FindUnhostedExperts(config, GetUsableMachines()).empty())
       RequireUsableHosts(config.placement);

@@ -64,7 +64,8 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
     layers[layer] = ReplaceLostHosts(
         graph,
         placement.ListLiveHosts(static_cast<int>(layer), MachineSet::MakeFull(machine_count)),
-        {counts.begin(), counts.end()}, constraints);
+        {counts.begin(), counts.end()}, constraints,
+        status.failing_replicas.ListHosts(static_cast<int>(layer)));
     proposals[layer] = ProposeHosts(config, graph, layers[layer], statistics[layer], constraints,
                                     SearchEffort::kFull, options.seed);
   });

@@ -29,6 +29,7 @@ class LayerPlanner {
   explicit LayerPlanner(const PlacementState& state)
       : limits_(state.slot_limits),
         redundancy_(state.config, state.serving_hosts, state.ListHostGroups(state.basis.drained)),
+        failing_replicas_(state.status.failing_replicas),
         host_groups_{state.serving_hosts} {
     // A machine that does not serve loads nothing now.
     for (int machine = 0; machine < std::ssize(limits_); ++machine) {
@@ -48,10 +49,12 @@ class LayerPlanner {
   // Returns the first step from `current` to `target`. Throws Error unless further ones reach it.
   [[nodiscard]] HostLists PlanFirstChange(const HostLists& current, const HostLists& target,
                                           std::size_t layer) const {
-    ValidateTarget(current, target, layer);
-    HostLists first = PlanChange(current, target);
+    const HostLists failing_hosts = failing_replicas_.ListHosts(static_cast<int>(layer));
+    ValidateTarget(RemoveReplicas(current, failing_hosts), RemoveReplicas(target, failing_hosts),
+                   layer);
+    HostLists first = PlanChange(current, target, failing_hosts);
     for (HostLists hosts = first; hosts != target;) {
-      HostLists next = PlanChange(hosts, target);
+      HostLists next = PlanChange(hosts, target, failing_hosts);
       if (next == hosts) ThrowForMissingSlot(hosts, target, layer);
       hosts = std::move(next);
     }
@@ -71,8 +74,9 @@ class LayerPlanner {
     }
   }
 
-  [[nodiscard]] HostLists PlanChange(const HostLists& current, const HostLists& target) const {
-    HostLists next = PlanNextChange(current, target, limits_, redundancy_);
+  [[nodiscard]] HostLists PlanChange(const HostLists& current, const HostLists& target,
+                                     const HostLists& failing_hosts) const {
+    HostLists next = PlanNextChange(current, target, limits_, redundancy_, failing_hosts);
     KeepLastHosts(current, host_groups_, next);
     return next;
   }
@@ -88,6 +92,7 @@ class LayerPlanner {
 
   std::vector<int> limits_;
   RedundancyRule redundancy_;
+  const ReplicaSet& failing_replicas_;
   std::vector<MachineSet> host_groups_;  // The serving hosts, then of each job and model.
   std::vector<std::string> group_names_{"the serving machines"};
 };
@@ -95,7 +100,8 @@ class LayerPlanner {
 // Returns `target` itself if one change reaches it.
 PlacementRows PlanFirstChange(const PlacementState& state, const PlacementRows& target) {
   const ClusterConfig& config = state.config;
-  const std::size_t layer_count = std::max(config.placement.size(), target.size());
+  const std::size_t layer_count = std::max<std::size_t>(
+      CountDistinctLayers(config, state.status.failing_replicas), target.size());
   std::vector<HostLists> layers = ListLayers(config, config.placement, layer_count);
   const std::vector<HostLists> target_layers = ListLayers(config, target, layer_count);
   const LayerPlanner planner(state);
@@ -106,7 +112,8 @@ PlacementRows PlanFirstChange(const PlacementState& state, const PlacementRows& 
 
 bool HaveSameHosts(const PlacementState& left, const PlacementState& right) {
   return left.serving_hosts == right.serving_hosts && left.basis.drained == right.basis.drained &&
-         left.ListHostGroups({}) == right.ListHostGroups({});
+         left.ListHostGroups({}) == right.ListHostGroups({}) &&
+         left.status.failing_replicas == right.status.failing_replicas;
 }
 
 }  // namespace
@@ -195,6 +202,21 @@ PlacementState QueryPlacementState(internal::ClusterRequests& requests, ClusterC
           std::move(reply.slot_limits),
           std::move(reply.model_groups),
           std::move(reply.assigned_machines)};
+}
+
+PlacementRows KeepServingReplicas(const ClusterConfig& config, PlacementRows rows,
+                                  const MachineSet& serving_hosts,
+                                  const std::vector<HostGroup>& groups,
+                                  const ReplicaSet& failing_replicas) {
+  if (failing_replicas.IsEmpty()) return rows;
+  const RedundancyRule rule(config, serving_hosts, groups);
+  const std::vector<HostLists> current = ListLayers(config, config.placement, config.layer_count);
+  std::vector<HostLists> layers = ListLayers(config, rows, config.layer_count);
+  for (int layer = 0; layer < config.layer_count; ++layer) {
+    KeepServingHosts(current[layer], rule, serving_hosts, failing_replicas.ListHosts(layer),
+                     layers[layer]);
+  }
+  return MakePlacementRows(layers, config.GetMachineCount());
 }
 
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,

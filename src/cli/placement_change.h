@@ -10,7 +10,8 @@ namespace hulmesh {
 
 // Explains why an expert has no machine to move to.
 inline constexpr const char* kNoTargetReason =
-    "experts move only to a worker with a free slot and a load_fn, or with a placement_fn, which "
+    "experts move only to a worker that does not keep raising for them, with a free slot and a "
+    "load_fn, or with a placement_fn, which "
     "can be empty if it has all weights; only to the ranks of a running two-call job; and only "
     "among the workers of one model_id";
 
@@ -45,6 +46,13 @@ struct PlacementState {
 [[nodiscard]] PlacementState QueryPlacementState(internal::ClusterRequests& requests,
                                                  ClusterConfig config,
                                                  const internal::RequestLimits& limits);
+
+// Returns the result of a search, `rows`, with the serving replicas of `config.placement` that it
+// has replaced with failing ones.
+[[nodiscard]] PlacementRows KeepServingReplicas(const ClusterConfig& config, PlacementRows rows,
+                                                const MachineSet& serving_hosts,
+                                                const std::vector<HostGroup>& groups,
+                                                const ReplicaSet& failing_replicas);
 
 // Installs the result of `compute_rows`, in as many changes as the workers' slots need. It is
 // called again whenever its state has changed, and may raise the `slot_limits` of that state.

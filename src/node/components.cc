@@ -171,13 +171,15 @@ void ControlAdapter::HandleRegistryChanged() {
 
 LocalFacts ControlAdapter::GetLocalFacts() const {
   Exchange& exchange = node_.exchange;
-  ExpertLoadState load_state = exchange.GetLoadState();
+  ExpertLoadState load_state = exchange.GetLoadState(node_.state.failing_replicas);
   return {.has_available_worker = exchange.IsWorkerAvailable(),
           .has_busy_worker = exchange.IsWorkerBusy(),
           .has_awaited_worker = exchange.IsWorkerAwaited(),
           .has_unresponsive_worker = exchange.IsWorkerUnresponsive(),
           .has_failing_experts =
               exchange.IsWorkerFailing() || node_.jobs.GetSessions().HasClientWithoutModel(),
+          .has_probation_worker = exchange.IsWorkerOnProbation(),
+          .failing_experts = exchange.ListFailingExperts(),
           .has_full_disk = node_.store->GetDiskHealth().IsFull(),
           .has_stalled_disk = node_.store->GetDiskHealth().IsHung(),
           .durable_position = node_.store->GetDurablePosition(),

@@ -62,6 +62,29 @@ void KeepLastHosts(const HostLists& current, std::span<const HostGroup> groups, 
     KeepLastHosts(current, std::array{group.serving_hosts, group.machines}, next);
 }
 
+void KeepServingHosts(const HostLists& current, const RedundancyRule& rule,
+                      const MachineSet& serving_hosts, const HostLists& failing_hosts,
+                      HostLists& next) {
+  const auto select_serving = [&](const HostLists& hosts) {
+    return RemoveReplicas(RemoveUnavailableHosts(hosts, serving_hosts), failing_hosts);
+  };
+  const HostLists candidates = select_serving(current);
+  HostLists serving = select_serving(next);
+  for (std::size_t expert = 0; expert < next.size(); ++expert) {
+    if (serving[expert] == next[expert]) continue;
+    for (const auto& [machines, domain_count] : rule.GetRequirements()) {
+      for (const MachineId host : candidates[expert]) {
+        if (!machines.Contains(host) || rule.CountInDomain(serving[expert], host, machines) > 0 ||
+            rule.CountDomains(serving[expert], machines) >= domain_count) {
+          continue;
+        }
+        ReplaceHost(serving[expert], kNoMachine, host);
+        ReplaceHost(next[expert], kNoMachine, host);
+      }
+    }
+  }
+}
+
 bool NeedsHostIn(const HostGroup& group, std::span<const MachineId> hosts,
                  const MachineSet& available_hosts) {
   return !HasHostIn(hosts, group.serving_hosts) &&
@@ -76,7 +99,8 @@ HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_ho
 }
 
 HostLists PlanNextChange(const HostLists& current, const HostLists& target,
-                         std::span<const int> limits, const RedundancyRule& rule) {
+                         std::span<const int> limits, const RedundancyRule& rule,
+                         const HostLists& failing_hosts) {
   std::vector<int> used_counts = CountHostedExperts(current, static_cast<int>(limits.size()));
   std::vector<bool> needs_slot(limits.size());
   HostLists next = current;
@@ -92,8 +116,13 @@ HostLists PlanNextChange(const HostLists& current, const HostLists& target,
   }
   for (std::size_t expert = 0; expert < next.size(); ++expert) {
     const bool has_all_targets = std::ranges::includes(next[expert], target[expert]);
+    const auto is_redundant = [&](MachineId host) {
+      if (expert >= failing_hosts.size() || std::ranges::binary_search(failing_hosts[expert], host))
+        return rule.PermitsChange(next[expert], host);
+      return rule.PermitsChange(SubtractHosts(next[expert], failing_hosts[expert]), host);
+    };
     for (const MachineId host : SubtractHosts(current[expert], target[expert])) {
-      if (has_all_targets || (needs_slot[host] && rule.PermitsChange(next[expert], host)))
+      if (has_all_targets || (needs_slot[host] && is_redundant(host)))
         std::erase(next[expert], host);
     }
   }

@@ -15,14 +15,16 @@ constexpr std::size_t kComparedMachineCount = 8;
 class LayerRepair {
  public:
   LayerRepair(const MachineGraph& graph, const HostLists& hosts, const MachineSet& available_hosts,
-              const std::vector<double>& counts, RepairLimits& limits)
+              const std::vector<double>& counts, RepairLimits& limits,
+              const HostLists& failing_hosts = {})
       : graph_(graph),
         original_hosts_(hosts),
         available_hosts_(available_hosts),
+        failing_hosts_(failing_hosts),
         limits_(limits),
         counts_(counts),
         ports_(graph, std::max(1.0, std::ranges::max(counts))),
-        hosts_(RemoveUnavailableHosts(hosts, available_hosts)),
+        hosts_(RemoveReplicas(RemoveUnavailableHosts(hosts, available_hosts), failing_hosts)),
         used_slot_counts_(CountHostedExperts(hosts_, graph.GetMachineCount())) {
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
       ports_.SpreadLoad(hosts_[expert], counts[expert]);
@@ -37,7 +39,8 @@ class LayerRepair {
     const std::vector<HostGroup>& groups = limits_.redundancy.GetGroups();
     for (const HostGroup& group : groups) {
       for (const std::size_t expert : experts) {
-        if (NeedsHostIn(group, original_hosts_[expert], available_hosts_) &&
+        if ((NeedsHostIn(group, original_hosts_[expert], available_hosts_) ||
+             HasHostIn(original_hosts_[expert], group.serving_hosts & GetFailingHosts(expert))) &&
             !HasHostIn(hosts_[expert], group.serving_hosts)) {
           AddReplica(expert, group.serving_hosts & available_hosts_, /*is_first_host=*/true);
         }
@@ -69,6 +72,10 @@ class LayerRepair {
   }
 
  private:
+  [[nodiscard]] MachineSet GetFailingHosts(std::size_t expert) const {
+    return expert < failing_hosts_.size() ? MachineSet(failing_hosts_[expert]) : MachineSet();
+  }
+
   [[nodiscard]] int CountEmptySlots(MachineId machine) const {
     return std::min(limits_.slots_per_machine, limits_.slot_limits[machine]) -
            used_slot_counts_[machine];
@@ -85,12 +92,14 @@ class LayerRepair {
     return candidates;
   }
 
-  // Gives `expert` a host among `machines`, if there is room. It prefers those in all groups in
+  // Gives `expert` a host among `candidates`, if there is room. It prefers those in all groups in
   // which the expert has lost a host.
-  void AddReplica(std::size_t expert, const MachineSet& machines, bool is_first_host) {
+  void AddReplica(std::size_t expert, const MachineSet& candidates, bool is_first_host) {
+    const MachineSet machines = candidates - GetFailingHosts(expert);
+    const MachineSet serving_hosts = available_hosts_ - GetFailingHosts(expert);
     MachineSet preferred = machines;
     for (const HostGroup& group : limits_.redundancy.GetGroups()) {
-      if (HasHostIn(original_hosts_[expert], group.machines - available_hosts_))
+      if (HasHostIn(original_hosts_[expert], group.machines - serving_hosts))
         preferred = preferred & group.serving_hosts;
     }
     if (preferred == machines || !TryAddReplica(expert, preferred.ToVector(), false))
@@ -166,6 +175,7 @@ class LayerRepair {
   const MachineGraph& graph_;
   const HostLists& original_hosts_;
   const MachineSet& available_hosts_;
+  const HostLists failing_hosts_;
   RepairLimits& limits_;
   const std::vector<double>& counts_;
   PortLoadModel ports_;
@@ -177,13 +187,25 @@ class LayerRepair {
 
 HostLists RepairHosts(const MachineGraph& graph, const HostLists& hosts,
                       const MachineSet& available_hosts, const std::vector<double>& counts,
-                      RepairLimits& limits) {
-  return LayerRepair(graph, hosts, available_hosts, counts, limits).AddMissingReplicas();
+                      RepairLimits& limits, const HostLists& failing_hosts) {
+  HostLists repaired = LayerRepair(graph, hosts, available_hosts, counts, limits, failing_hosts)
+                           .AddMissingReplicas();
+  if (failing_hosts.empty()) return repaired;
+  // The input may be what fails an expert everywhere, and only tokens can show that it has ended.
+  for (std::size_t expert = 0; expert < std::min(hosts.size(), failing_hosts.size()); ++expert) {
+    for (const MachineId host : failing_hosts[expert]) {
+      if (std::ranges::binary_search(hosts[expert], host) &&
+          !limits.redundancy.IsSatisfiedBy(repaired[expert]))
+        ReplaceHost(repaired[expert], host, host);
+    }
+  }
+  return LayerRepair(graph, repaired, available_hosts, counts, limits).AddMissingReplicas();
 }
 
 PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
                               const ExpertCounts& counts, const std::vector<int>& slot_limits,
-                              const MachineSet& kept_hosts, const std::vector<HostGroup>& groups) {
+                              const MachineSet& kept_hosts, const std::vector<HostGroup>& groups,
+                              const ReplicaSet& failing_replicas) {
   const MachineGraph graph(config.topology, members);
   const int machine_count = config.GetMachineCount();
   const Placement placement = config.MakePlacement();
@@ -194,10 +216,10 @@ PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& mem
         std::max(limits.slots_per_machine, static_cast<int>(row.size()) / machine_count);
   }
   std::vector<HostLists> layers;
-  for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
-    layers.push_back(
-        RepairHosts(graph, placement.ListLiveHosts(layer, MachineSet::MakeFull(machine_count)),
-                    members, counts[layer % counts.size()], limits));
+  for (int layer = 0; layer < CountDistinctLayers(config, failing_replicas); ++layer) {
+    layers.push_back(RepairHosts(
+        graph, placement.ListLiveHosts(layer, MachineSet::MakeFull(machine_count)), members,
+        counts[layer % counts.size()], limits, failing_replicas.ListHosts(layer)));
     for (int expert = 0; expert < config.expert_count; ++expert) {
       std::vector<MachineId>& hosts = layers.back()[expert];
       for (const MachineId host : placement.GetHosts(layer, expert)) {

@@ -6,6 +6,7 @@
 #include "placer/layer_demand.h"
 #include "placer/machine_graph.h"
 #include "topology/redundancy_rule.h"
+#include "topology/replica_set.h"
 
 namespace hulmesh {
 
@@ -16,12 +17,14 @@ namespace hulmesh {
 // row of the placement. `slot_limits` are as in RepairLimits, or empty; an expert for which they
 // leave no room keeps its hosts. `kept_hosts` are not `members`, but keep their experts. An expert
 // that loses its hosts in one of `groups` gets a new one there, or else keeps them.
-// --min-replicas applies within each group too.
+// --min-replicas applies within each group too. `failing_replicas` are replaced like lost ones, and
+// are used only for an expert that would otherwise have too few.
 [[nodiscard]] PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
                                             const ExpertCounts& counts,
                                             const std::vector<int>& slot_limits = {},
                                             const MachineSet& kept_hosts = {},
-                                            const std::vector<HostGroup>& groups = {});
+                                            const std::vector<HostGroup>& groups = {},
+                                            const ReplicaSet& failing_replicas = {});
 
 struct RepairLimits {
   RedundancyRule redundancy;
@@ -34,6 +37,7 @@ struct RepairLimits {
 // The same for one layer.
 [[nodiscard]] HostLists RepairHosts(const MachineGraph& graph, const HostLists& hosts,
                                     const MachineSet& available_hosts,
-                                    const std::vector<double>& counts, RepairLimits& limits);
+                                    const std::vector<double>& counts, RepairLimits& limits,
+                                    const HostLists& failing_hosts = {});
 
 }  // namespace hulmesh

@@ -192,11 +192,13 @@ struct ModelState {
   HULMESH_FIELDS(has_model)
 };
 
-// Follows each batch of a worker that is failing, and its first successful one afterwards.
+// Follows each batch in which the worker or an expert is failing or recovers, and the next batch.
 struct ExpertState {
   static constexpr auto kType = ClientMessageType::kExpertState;
   bool is_failing = false;  // Every expert call of this rank's latest few batches has thrown.
-  HULMESH_FIELDS(is_failing)
+  std::vector<LayerExpert> failed_experts;     // Of this batch. Their latest few calls have thrown.
+  std::vector<LayerExpert> recovered_experts;  // Earlier `failed_experts` with an output in it.
+  HULMESH_FIELDS(is_failing, failed_experts, recovered_experts)
 };
 
 // The label of an iteration's entry and commit is its index. Calls of different roles never pair.

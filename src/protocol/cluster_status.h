@@ -12,6 +12,7 @@
 #include "protocol/step_timing.h"
 #include "topology/host_group.h"
 #include "topology/live_settings.h"
+#include "topology/replica_set.h"
 
 namespace hulmesh {
 
@@ -218,6 +219,7 @@ struct ClusterStatus {
   bool has_capacity_failure = false;  // A step since the latest commit has failed with kNoCapacity.
   MachineSet attached_workers;        // Members that have a worker, whether it serves or not.
   MachineSet awaited_workers;         // Those of `absent_workers` that are only in a long call.
+  ReplicaSet failing_replicas;        // See LinkState::failing_experts.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
@@ -226,7 +228,7 @@ struct ClusterStatus {
                  etcd_answer_age_seconds, model_groups, failing_hosts, full_disks, stalled_disks,
                  has_capacity_failure, skipped_step_count, sole_holders, placement_wait,
                  non_durable_steps, absent_machines, setting_overrides, load_step_count,
-                 attached_workers, awaited_workers)
+                 attached_workers, awaited_workers, failing_replicas)
 };
 
 }  // namespace hulmesh

@@ -56,6 +56,7 @@ struct LinkState {
   bool has_awaited_worker = false;       // It is busy only with a call that its steps await.
   bool has_unresponsive_worker = false;  // Its reply is overdue. It only steers tokens.
   bool has_failing_experts = false;      // Its worker keeps raising, or a client has no model.
+  bool has_probation_worker = false;     // It is failing, but may get further replicas as a trial.
   bool has_full_disk = false;            // It has refused a copy, and still lacks the space.
   bool has_stalled_disk = false;         // A sync of results has not ended for seconds.
   std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
@@ -70,6 +71,9 @@ struct LinkState {
   ComputeLoad compute_load;
   // Empty, or for each port the latest epoch whose tokens may have lost a record on its link.
   std::vector<Epoch> loss_epochs;
+  // The experts for which the worker keeps raising, if it is not failing as a whole. They still get
+  // tokens, but this machine counts as no host of them.
+  std::vector<LayerExpert> failing_experts;
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   // LinkStateDatabase relies on the order of the first four.
@@ -77,7 +81,8 @@ struct LinkState {
                  has_busy_worker, has_awaited_worker, has_unresponsive_worker, has_failing_experts,
                  has_full_disk, has_stalled_disk, silent_ports, suspected_ports, held_down_ports,
                  probation_ports, unresponsive_ports, slow_backlog_ports, capacities,
-                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts)
+                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
+                 has_probation_worker, failing_experts)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

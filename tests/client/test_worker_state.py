@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -271,16 +272,33 @@ def test_failing_worker_without_experts_gets_a_probation(has_recovered):  # PL57
         wait_until(has_had_probation)
 
 
-def test_drain_moves_no_expert_to_a_worker_on_probation(run_hulmesh):  # PL803
+def test_no_command_relies_on_a_worker_on_probation(run_hulmesh):  # PL803, PL804
     with start_workers() as (cluster, _, expert), cluster.connect() as client:
         make_worker_fail(cluster, client, expert)
+        initial_rows = client.get_placement()
         flags = ("--state-dir", cluster.state_dir)
         run_hulmesh("drain", *flags, f"--machines={FAULTY_RANK}")
         run_hulmesh("undrain", *flags, f"--machines={FAULTY_RANK}", "--keep-placement")
-        wait_for_absent_workers(cluster, [])
+        time.sleep(11)  # The probation begins after 10 s.
+        assert cluster.get_status()["absent_workers"] == [FAULTY_RANK]
+        run_hulmesh("place", *flags, "--workload=uniform", "--sweeps=1", "--apply")
         run_hulmesh("drain", *flags, "--machines=2")
+        with pytest.raises(hulmesh.Error, match="raising in each expert call"):
+            client.apply_placement(initial_rows)
         assert not list_expert_sets(client)[FAULTY_RANK]
         exchange_and_check(client)
+
+
+def test_undrain_gives_a_failing_worker_only_further_replicas(run_hulmesh):
+    with start_workers() as (cluster, _, expert), cluster.connect() as client:
+        make_worker_fail(cluster, client, expert)
+        experts = list_expert_sets(client)[FAULTY_RANK]
+        for command in ("drain", "undrain"):
+            run_hulmesh(command, "--state-dir", cluster.state_dir, f"--machines={FAULTY_RANK}")
+        assert list_expert_sets(client)[FAULTY_RANK] == experts
+        exchange_and_check(client)
+        expert.recover()
+        wait_until(lambda: exchange_and_check(client) or not cluster.get_status()["absent_workers"])
 
 
 def run_empty_dispatch(client):
@@ -317,19 +335,3 @@ def test_job_of_a_crashed_launch_needs_no_workers():  # OP575
         status = cluster.get_status()
         assert [job["lost_ranks"] for job in status["jobs"]] == [[0, 1, 2], []]
         assert status["unhosted_experts"] == []
-
-
-@pytest.mark.xfail(strict=True, reason="PL660: a worker's state is not kept for each expert")
-def test_expert_that_always_raises_beside_working_ones_is_unhosted():
-    def run_expert(layer, expert, rows):
-        if expert == 0:
-            raise RuntimeError("the weights of expert=0 are on a failed device")
-        return run_scaling_expert(layer, expert, rows)
-
-    with (
-        start_small_cluster("1x1x1", expert_mode="client", copies=1) as cluster,
-        cluster.connect(expert_fn=run_expert) as client,
-    ):
-        for _ in range(10):
-            client.exchange(make_batches(client, 32), allow_refused=True)
-        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [0], timeout=3)

@@ -22,6 +22,7 @@ class FaultyExpert:
 
     def __init__(self):
         self.fault = None
+        self.failing_experts = set()  # These raise in any case.
         self.is_entered = threading.Event()
         self._may_return = threading.Event()
 
@@ -32,7 +33,7 @@ class FaultyExpert:
         self.recover()
 
     def __call__(self, layer, expert, rows):
-        if self.fault == "raise":
+        if self.fault == "raise" or expert in self.failing_experts:
             self.is_entered.set()
             raise RuntimeError(f"device error in expert={expert}")
         if self.fault == "block":

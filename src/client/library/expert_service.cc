@@ -15,8 +15,6 @@ constexpr std::size_t kMaxBatchBytes = 64 << 20;
 constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kMaxSkipCount = 2;  // Without it, jobs that stay at one layer could starve others.
-// After this many consecutive batches without an output, the worker does not count as a host.
-constexpr int kMaxFailedBatchCount = 3;
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 
@@ -143,14 +141,16 @@ void ExpertService::SendDueReports(std::unique_lock<std::mutex>& lock) {
 }
 
 void ExpertService::ReportFailures(Rank& rank, const Workspace& workspace) {
-  const bool has_failed =
-      std::ranges::all_of(workspace.slot_outputs, [](const auto* row) { return row == nullptr; });
-  const int previous_count =
-      std::exchange(rank.failed_batch_count,
-                    has_failed ? std::min(rank.failed_batch_count + 1, kMaxFailedBatchCount) : 0);
-  if (std::max(previous_count, rank.failed_batch_count) < kMaxFailedBatchCount) return;
-  workspace.connection->SendReplies(workspace.generation,
-                                    EncodeClientMessage(ExpertState{has_failed}));
+  if (rank.failures.IsEmpty() && std::ranges::count(workspace.slot_outputs, nullptr) == 0) return;
+  const auto slots = workspace.requests.GetSlots();
+  std::vector<FailureTracker::ExpertCall> calls;
+  for (const std::uint32_t index : workspace.slot_indexes) {
+    const LayerExpert expert{slots[index].layer, slots[index].expert};
+    if (calls.empty() || calls.back().expert != expert)
+      calls.push_back({expert, workspace.slot_outputs[index] == nullptr});
+  }
+  if (const std::optional<ExpertState> state = rank.failures.RecordBatch(calls))
+    workspace.connection->SendReplies(workspace.generation, EncodeClientMessage(*state));
 }
 
 bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,

@@ -13,6 +13,7 @@
 #include "base/adaptive_mutex.h"
 #include "client/library/batch_wait_policy.h"
 #include "client/library/connection_pool.h"
+#include "client/library/failure_tracker.h"
 #include "client/library/layer_order.h"
 #include "client/library/worker_calls.h"
 #include "client/library/worker_turns.h"
@@ -64,8 +65,8 @@ class ExpertService {
     RemainingSlots remaining_slots;  // After the latest requests.
     RangeSet cancelled_ids;
     std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
-    int failed_batch_count = 0;              // Of the latest ones, in which every call has thrown.
-    bool is_awaited = false;                 // A thread waits for more of its requests.
+    FailureTracker failures;
+    bool is_awaited = false;  // A thread waits for more of its requests.
   };
 
   struct PendingReport {

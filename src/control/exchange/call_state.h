@@ -23,15 +23,6 @@ struct SourceState {
   bool operator==(const SourceState&) const = default;
 };
 
-// What a client has said about its experts, in ModelState and ExpertState.
-struct WorkerHealth {
-  bool has_model = true;
-  bool is_failing = false;
-  std::uint64_t report_count = 0;  // Of ExpertStates. Each further failed batch sends one.
-
-  bool operator==(const WorkerHealth&) const = default;
-};
-
 // The worker's progress with registry.placements.GetRequiredExperts.
 struct ExpertLoadState {
   bool is_loaded = true;  // Also if there is no worker, or the change does not need it.

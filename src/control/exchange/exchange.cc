@@ -225,8 +225,9 @@ bool Exchange::IsWorkerUnresponsive() const {
   return std::ranges::any_of(context_.shards.GetStatuses(), &ShardStatus::is_worker_unresponsive);
 }
 
-ExpertLoadState Exchange::GetLoadState() const {
-  return worker_.GetLoadState(snapshot_.hosts->avoided_hosts | snapshot_.hosts->failing_hosts);
+ExpertLoadState Exchange::GetLoadState(const ReplicaSet& failing_replicas) const {
+  return worker_.GetLoadState(snapshot_.hosts->avoided_hosts | snapshot_.hosts->failing_hosts,
+                              failing_replicas);
 }
 
 PlacementVersion Exchange::GetOldestPlacementVersion() const {

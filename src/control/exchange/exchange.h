@@ -93,10 +93,14 @@ class Exchange {
   [[nodiscard]] bool IsWorkerBusy() const { return worker_.IsWorkerBusy(); }
   // True if the worker is not available only because its expert calls raise.
   [[nodiscard]] bool IsWorkerFailing() const { return worker_.IsWorkerFailing(); }
+  [[nodiscard]] bool IsWorkerOnProbation() const { return worker_.IsWorkerOnProbation(); }
+  [[nodiscard]] std::vector<LayerExpert> ListFailingExperts() const {
+    return worker_.ListFailingExperts();
+  }
   // True if it is busy only with a call for which all of its steps still wait.
   [[nodiscard]] bool IsWorkerAwaited() const { return worker_.IsWorkerAwaited(); }
   [[nodiscard]] bool IsWorkerUnresponsive() const;
-  [[nodiscard]] ExpertLoadState GetLoadState() const;
+  [[nodiscard]] ExpertLoadState GetLoadState(const ReplicaSet& failing_replicas = {}) const;
   // Returns the oldest version that a shard may still send a token on.
   [[nodiscard]] PlacementVersion GetOldestPlacementVersion() const;
   [[nodiscard]] bool UsesRetiringPlacement(JobId job) const;

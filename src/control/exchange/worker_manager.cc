@@ -86,7 +86,7 @@ const char* WorkerManager::DescribeFault() const {
   if (is_paused_) return "silent";
   if (!health_.has_model) return "without a model";
   if (IsBlocked()) return "blocked in an expert call";
-  return health_.is_failing && !is_on_probation_ ? "raising in each expert call" : nullptr;
+  return health_.is_failing ? "raising in each expert call" : nullptr;
 }
 
 void WorkerManager::UpdateFaultTime() {
@@ -95,7 +95,7 @@ void WorkerManager::UpdateFaultTime() {
 
 bool WorkerManager::IsWorkerAvailable() const {
   return context_.config.expert_mode == ExpertMode::kBuiltin ||
-         (CanAnswer() && (!health_.is_failing || is_on_probation_));
+         (CanAnswer() && !health_.is_failing);
 }
 
 bool WorkerManager::IsWorkerBusy() const { return worker_ && !IsPaused() && !IsWorkerAvailable(); }
@@ -107,15 +107,34 @@ bool WorkerManager::IsWorkerAwaited() const {
                               &shard_event::ShardStatus::is_worker_abandoned);
 }
 
-ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts) const {
+std::vector<LayerExpert> WorkerManager::ListFailingExperts() const {
+  if (health_.is_failing) return {};
+  return {health_.failing_experts.begin(), health_.failing_experts.end()};
+}
+
+ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
+                                            const ReplicaSet& failing_replicas) const {
   // The root must know that the worker is gone when it decides on the Switch.
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
-  if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
-  if (IsLastPreparedHost(absent_hosts)) {
+  if (context_.registry.placements.FindPrepared() == nullptr) return state;
+  if (const std::optional<LayerExpert> expert =
+          FindDependentExpert(ListFailingExperts(), absent_hosts, failing_replicas)) {
+    state.is_loaded = false;
+    state.error = fmt::format(
+        "it keeps raising for expert {} of layer {}, which would have no other host. Restart it, "
+        "or keep another replica until one of its calls has succeeded",
+        expert->expert, expert->layer);
+    return state;
+  }
+  if (IsWorkerAvailable()) return state;
+  if (FindDependentExpert(ListPreparedExperts(!failing_replicas.IsEmpty()), absent_hosts,
+                          failing_replicas)) {
     state.is_loaded = false;
   } else if (!worker_->loader.GainsExperts()) {
     return {};
+  } else if (IsWorkerFailing()) {
+    return state;  // It can load further replicas, whose tokens may show its recovery.
   }
   if (const char* fault = DescribeFault();
       fault != nullptr && !state.is_loaded && fault_time_ <= context_.now - kFaultyWorkerTimeout)
@@ -123,27 +142,39 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts) cons
   return state;
 }
 
-bool WorkerManager::IsLastPreparedHost(const MachineSet& absent_hosts) const {
+std::vector<LayerExpert> WorkerManager::ListPreparedExperts(bool needs_all_layers) const {
+  const PlacementTable& table = context_.registry.placements;
+  PlacementRows rows = ListHostedExperts(
+      {{table.GetCurrent().placement.get(), table.FindPrepared()->placement.get()}},
+      context_.machine, context_.config.GetMachineCount());
+  if (needs_all_layers) rows.resize(context_.config.layer_count, std::vector(rows.front()));
+  std::vector<LayerExpert> experts;
+  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+    for (const ExpertId expert : rows[layer])
+      experts.push_back({static_cast<std::uint16_t>(layer), expert});
+  }
+  return experts;
+}
+
+std::optional<LayerExpert> WorkerManager::FindDependentExpert(
+    std::span<const LayerExpert> experts, const MachineSet& absent_hosts,
+    const ReplicaSet& failing_replicas) const {
   const PlacementTable& table = context_.registry.placements;
   const Placement& current = *table.GetCurrent().placement;
   const Placement& prepared = *table.FindPrepared()->placement;
-  const auto is_serving = [&](MachineId host) {
-    return host != context_.machine && context_.registry.members.Contains(host) &&
-           !absent_hosts.Contains(host);
-  };
-  const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, context_.machine,
-                                               context_.config.GetMachineCount());
-  for (int layer = 0; layer < std::ssize(rows); ++layer) {
-    for (const ExpertId expert : rows[layer]) {
-      const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
-      if (std::ranges::binary_search(hosts, context_.machine) &&
-          std::ranges::none_of(hosts, is_serving) &&
-          std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
-        return true;
-      }
+  for (const LayerExpert& each : experts) {
+    const auto is_serving = [&](MachineId host) {
+      return host != context_.machine && context_.registry.members.Contains(host) &&
+             !absent_hosts.Contains(host) &&
+             !failing_replicas.Contains({each.layer, each.expert, host});
+    };
+    if (Replica{each.layer, each.expert, context_.machine}.IsIn(prepared) &&
+        std::ranges::none_of(prepared.GetHosts(each.layer, each.expert), is_serving) &&
+        std::ranges::any_of(current.GetHosts(each.layer, each.expert), is_serving)) {
+      return each;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 WorkerSnapshot WorkerManager::MakeSnapshot() const {

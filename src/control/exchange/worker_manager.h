@@ -4,6 +4,7 @@
 
 #include "control/exchange/exchange_context.h"
 #include "control/exchange/expert_loader.h"
+#include "control/exchange/worker_health.h"
 
 namespace hulmesh {
 
@@ -25,8 +26,12 @@ class WorkerManager {
   [[nodiscard]] bool IsWorkerBusy() const;
   [[nodiscard]] bool IsWorkerAwaited() const;
   [[nodiscard]] bool IsWorkerFailing() const { return health_.is_failing && CanAnswer(); }
+  [[nodiscard]] bool IsWorkerOnProbation() const { return is_on_probation_ && CanAnswer(); }
+  // Returns LinkState::failing_experts.
+  [[nodiscard]] std::vector<LayerExpert> ListFailingExperts() const;
   // `absent_hosts` are the other machines whose workers do not serve.
-  [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& absent_hosts) const;
+  [[nodiscard]] ExpertLoadState GetLoadState(const MachineSet& absent_hosts,
+                                             const ReplicaSet& failing_replicas) const;
 
   // Sets the worker's fields, and returns whether they have changed. It must follow each change.
   bool UpdateSnapshot(ForwardingSnapshot& snapshot);
@@ -55,15 +60,19 @@ class WorkerManager {
   // Repeats a failed load of the placement in use, which no change of the placement may follow.
   void RepeatFailedLoad();
   // Only tokens can show that a failing worker has recovered, and one without experts gets none. So
-  // after a delay it is on probation: available, but still reported as failing.
+  // after a delay it is on probation: it counts as no host, but the rebalancer may give it
+  // replicas.
   void UpdateProbation();
   [[nodiscard]] WorkerSnapshot MakeSnapshot() const;
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.
   [[nodiscard]] Worker* FindWorker(ConnectionId connection);
-  // True if the prepared placement leaves an expert of this machine without its other serving
-  // hosts.
-  [[nodiscard]] bool IsLastPreparedHost(const MachineSet& absent_hosts) const;
+  // Returns one of this machine's `experts` that the prepared placement leaves without its other
+  // serving hosts.
+  [[nodiscard]] std::optional<LayerExpert> FindDependentExpert(
+      std::span<const LayerExpert> experts, const MachineSet& absent_hosts,
+      const ReplicaSet& failing_replicas) const;
+  [[nodiscard]] std::vector<LayerExpert> ListPreparedExperts(bool needs_all_layers) const;
 
   const ExchangeContext& context_;
   std::optional<Worker> worker_;

@@ -125,8 +125,12 @@ void ClientSessions::HandleMessage(ConnectionId connection, const ModelState& me
 
 void ClientSessions::HandleMessage(ConnectionId connection, const ExpertState& message) {
   WorkerHealth& health = sessions_.at(connection).health;
-  health.is_failing = message.is_failing;
-  ++health.report_count;
+  for (const auto [layer, expert] : message.failed_experts) {
+    Require<CorruptData>(
+        layer < state_.config.layer_count && expert >= 0 && expert < state_.config.expert_count,
+        "an ExpertState has the invalid layer={} or expert={}", layer, expert);
+  }
+  health.ApplyReport(message, *state_.registry.placements.GetCurrent().placement, state_.machine);
   if (connection == worker_) exchange_.SetWorkerHealth(health);
 }
 

@@ -20,7 +20,8 @@ LinkState MakeUnknownState(MachineId machine) {
 LinkState SelectLinkFields(LinkState state) {
   state.host.generation = 0;
   state.has_available_worker = state.has_busy_worker = state.has_unresponsive_worker = false;
-  state.has_awaited_worker = false;
+  state.has_awaited_worker = state.has_probation_worker = false;
+  state.failing_experts.clear();
   state.has_failing_experts = state.has_full_disk = state.has_stalled_disk = false;
   state.unresponsive_ports = state.slow_backlog_ports = 0;
   state.compute_load = {};
@@ -115,7 +116,10 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   const auto is_valid_capacity = [](float value) { return value >= 1e-4F && value <= 1; };
   const bool has_valid_capacities = std::ranges::all_of(state.capacities, is_valid_capacity) &&
                                     is_valid_capacity(state.forwarding_capacity);
+  const bool has_valid_experts = std::ranges::all_of(
+      state.failing_experts, [](const LayerExpert& each) { return each.expert >= 0; });
   Require<CorruptData>(state.machine < states_.size() && has_valid_capacities &&
+                           has_valid_experts &&
                            (state.loss_epochs.empty() || state.loss_epochs.size() == kPortCount),
                        "link state of machine={} is malformed", state.machine);
   const Entry& current = states_[state.machine];
@@ -252,6 +256,16 @@ MachineSet LinkStateDatabase::FindBusyWorkers(const MachineSet& machines) const 
 
 MachineSet LinkStateDatabase::FindUnresponsiveWorkers(const MachineSet& machines) const {
   return SelectMachines(machines, &LinkState::has_unresponsive_worker);
+}
+
+ReplicaSet LinkStateDatabase::FindFailingReplicas(const MachineSet& machines) const {
+  ReplicaSet failing;
+  for (const MachineId machine : machines.ToVector()) {
+    for (const LayerExpert& each : GetDetails(machine).failing_experts)
+      failing.replicas.push_back({each.layer, each.expert, machine});
+  }
+  std::ranges::sort(failing.replicas);
+  return failing;
 }
 
 std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {

@@ -53,6 +53,7 @@ class LinkStateDatabase {
   }
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindUnresponsiveWorkers(const MachineSet& machines) const;
+  [[nodiscard]] ReplicaSet FindFailingReplicas(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
   // Returns the losses that either end of a link reports, for both directions and ascending by

@@ -79,6 +79,8 @@ struct ClusterState {
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   MachineSet unresponsive_workers;
   MachineSet failing_hosts;                 // See LinkState::has_failing_experts.
+  MachineSet probation_workers;             // See LinkState::has_probation_worker.
+  ReplicaSet failing_replicas;              // See LinkState::failing_experts.
   SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
   SharedVector<LinkLoss> link_losses;
 

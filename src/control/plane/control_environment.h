@@ -21,6 +21,8 @@ struct LocalFacts {
   bool has_awaited_worker = false;
   bool has_unresponsive_worker = false;
   bool has_failing_experts = false;
+  bool has_probation_worker = false;
+  std::vector<LayerExpert> failing_experts;
   bool has_full_disk = false;
   bool has_stalled_disk = false;
   // The store has synced what the outcomes up to this position mean for its copies.

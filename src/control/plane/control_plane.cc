@@ -265,6 +265,9 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
   state_.unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(state_.view.members);
   state_.failing_hosts =
       state_.link_states.SelectMachines(state_.view.members, &LinkState::has_failing_experts);
+  state_.probation_workers =
+      state_.link_states.SelectMachines(state_.view.members, &LinkState::has_probation_worker);
+  state_.failing_replicas = state_.link_states.FindFailingReplicas(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.link_losses = state_.link_states.ListLosses();
   state_.is_member = IsAdmitted(state_, record);
@@ -287,6 +290,10 @@ void ControlPlane::UpdateView() {
   MachineSet unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(view.members);
   MachineSet failing_hosts =
       state_.link_states.SelectMachines(view.members, &LinkState::has_failing_experts);
+  // These two affect only placements.
+  state_.probation_workers =
+      state_.link_states.SelectMachines(view.members, &LinkState::has_probation_worker);
+  state_.failing_replicas = state_.link_states.FindFailingReplicas(view.members);
   SharedVector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   SharedVector<LinkLoss> link_losses = state_.link_states.ListLosses();
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;

@@ -81,13 +81,15 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .has_awaited_worker = facts.has_awaited_worker,
                   .has_unresponsive_worker = facts.has_unresponsive_worker && may_report_worker,
                   .has_failing_experts = facts.has_failing_experts,
+                  .has_probation_worker = facts.has_probation_worker,
                   .has_full_disk = facts.has_full_disk,
                   .has_stalled_disk = facts.has_stalled_disk,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .unresponsive_ports = prober_.GetUnresponsivePorts(),
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),
                   .compute_load = facts.published_compute_load,
-                  .loss_epochs = losses_.GetLossEpochs()};
+                  .loss_epochs = losses_.GetLossEpochs(),
+                  .failing_experts = facts.failing_experts};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = proven_ports_[port] ? monitor_.GetSession(port) : 0;
     local.capacities[port] = monitor_.GetCapacity(port);

@@ -95,7 +95,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
       .setting_overrides = registry.setting_overrides,
       .attached_workers = registry.workers.GetAttachedMachines() & state.view.members,
       .awaited_workers =
-          state.link_states.SelectMachines(state.view.members, &LinkState::has_awaited_worker)};
+          state.link_states.SelectMachines(state.view.members, &LinkState::has_awaited_worker),
+      .failing_replicas = state.failing_replicas};
   for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
     status.skipped_step_count += range.end - range.begin;
   for (const ModelHosts& model : ListRequiredModels(registry)) {

@@ -39,12 +39,13 @@ std::vector<double> ComputePickRates(const DemandStatistics& statistics) {
 
 HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                            const std::vector<double>& pick_counts,
-                           const HostConstraints& constraints) {
+                           const HostConstraints& constraints, const HostLists& failing_hosts) {
   RepairLimits limits{constraints.redundancy, constraints.slot_limits,
                       GetSlotsPerMachine(constraints), constraints.slot_count};
   HostLists repaired =
       RepairHosts(graph, hosts, constraints.available_hosts,
-                  pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts, limits);
+                  pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts, limits,
+                  failing_hosts);
   if (CountMoves(hosts, repaired) == 0 && CountReplicas(hosts) <= constraints.slot_count)
     return hosts;
   return repaired;

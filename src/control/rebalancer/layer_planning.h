@@ -46,10 +46,12 @@ struct LayerProposal {
 
 // Returns the hosts among `constraints.available_hosts` of each expert, with new ones for an expert
 // that has too few, and without redundant replicas above `constraints.slot_count`. If there is no
-// room, an expert without any keeps its hosts. `pick_counts` may be empty.
+// room, an expert without any keeps its hosts. `pick_counts` may be empty. `failing_hosts` are as
+// in RepairHosts.
 [[nodiscard]] HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                                          const std::vector<double>& pick_counts,
-                                         const HostConstraints& constraints);
+                                         const HostConstraints& constraints,
+                                         const HostLists& failing_hosts);
 
 // Searches for better hosts than `hosts`. Returns std::nullopt if `statistics` have no samples, an
 // expert has no available host, or the search was stopped.

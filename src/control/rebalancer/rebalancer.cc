@@ -90,9 +90,13 @@ void Rebalancer::UpdateHosts() {
     drained_machines_ = state_.record.drained;
     has_changed = true;
   }
-  // A worker whose probation has ended can take the moves that were withheld from it.
-  if (!std::exchange(failing_hosts_, state_.failing_hosts).IsSubsetOf(state_.failing_hosts)) {
+  if (std::exchange(probation_workers_, state_.probation_workers) != state_.probation_workers) {
     for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    has_changed = true;
+  }
+  if (failing_replicas_ != state_.failing_replicas) {
+    failing_replicas_ = state_.failing_replicas;
+    has_changed = true;
   }
   if (has_changed && !ListDeficientLayers(1).empty()) needs_repair_ = true;
 }
@@ -256,8 +260,11 @@ void Rebalancer::DiscardTargets() {
 
 MachineSet Rebalancer::GetServingHosts() const { return FindWorkingHosts(state_); }
 
-bool Rebalancer::ExceedsBudget(const HostLists& hosts) const {
-  return CountReplicas(hosts) > state_.config.rebalance_slot_count;
+bool Rebalancer::ExceedsBudget(int layer) const {
+  const HostLists hosts = state_.registry.placements.GetCurrent().placement->ListLiveHosts(
+      layer, MachineSet::MakeFull(state_.config.GetMachineCount()) - probation_workers_);
+  return CountReplicas(RemoveReplicas(hosts, failing_replicas_.ListHosts(layer))) >
+         state_.config.rebalance_slot_count;
 }
 
 HostLists Rebalancer::GetHosts(int layer) const {
@@ -273,13 +280,16 @@ std::vector<HostGroup> Rebalancer::ListHostGroups() const {
   return groups;
 }
 
-HostConstraints Rebalancer::MakeConstraints() const {
+HostConstraints Rebalancer::MakeConstraints(const MachineSet& trial_hosts) const {
   const ClusterConfig& config = state_.config;
-  HostConstraints constraints{GetServingHosts() - state_.record.drained,
+  HostConstraints constraints{(GetServingHosts() | trial_hosts) - state_.record.drained,
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
   std::vector<HostGroup> groups = ListHostGroups();
-  for (HostGroup& group : groups) group.serving_hosts = group.serving_hosts - state_.record.drained;
+  for (HostGroup& group : groups) {
+    group.serving_hosts =
+        (group.serving_hosts | (group.machines & trial_hosts)) - state_.record.drained;
+  }
   constraints.redundancy = RedundancyRule(config, constraints.available_hosts, std::move(groups));
   constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
   for (const MachineId machine : constraints.available_hosts.ToVector()) {
@@ -295,7 +305,8 @@ HostConstraints Rebalancer::MakeConstraints() const {
 }
 
 HostConstraints Rebalancer::MakeSearchConstraints() const {
-  HostConstraints constraints = MakeConstraints();
+  // RequestNextChange keeps the serving replicas that a search replaces with theirs.
+  HostConstraints constraints = MakeConstraints(probation_workers_);
   // A two-call job cannot use a replica outside its ranks.
   MachineSet targets = constraints.available_hosts;
   for (const HostGroup& job : environment_.ListTwoCallRanks())
@@ -332,19 +343,27 @@ std::vector<int> Rebalancer::ListDeficientLayers(int max_count) const {
   const Placement& placement = *state_.registry.placements.GetCurrent().placement;
   const std::vector<HostGroup> groups = ListHostGroups();
   const RedundancyRule rule(state_.config, GetServingHosts() - state_.record.drained, groups);
-  const auto lacks_group = [&](const std::vector<MachineId>& hosts) {
-    return std::ranges::any_of(
-        groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
+  const auto lacks_group = [&](const std::vector<MachineId>& hosts,
+                               const MachineSet& failing_hosts) {
+    return std::ranges::any_of(groups, [&](HostGroup group) {
+      group.serving_hosts = group.serving_hosts - failing_hosts;
+      return NeedsHostIn(group, hosts, serving_hosts_ - failing_hosts);
+    });
   };
   std::vector<int> layers;
   for (int layer = 0; layer < std::ssize(layers_) && std::ssize(layers) < max_count; ++layer) {
     const HostLists all_hosts = GetHosts(layer);
-    if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
-                             [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
-        std::ranges::any_of(all_hosts, lacks_group) ||
-        (!targets_.contains(layer) && ExceedsBudget(all_hosts))) {
-      layers.push_back(layer);
+    HostLists failing_hosts = failing_replicas_.ListHosts(layer);
+    failing_hosts.resize(all_hosts.size());
+    const HostLists hosts =
+        RemoveReplicas(placement.ListLiveHosts(layer, serving_hosts_), failing_hosts);
+    bool is_deficient = !targets_.contains(layer) && ExceedsBudget(layer);
+    for (std::size_t expert = 0; expert < hosts.size() && !is_deficient; ++expert) {
+      is_deficient =
+          !rule.IsSatisfiedBy(hosts[expert]) ||
+          (!groups.empty() && lacks_group(all_hosts[expert], MachineSet(failing_hosts[expert])));
     }
+    if (is_deficient) layers.push_back(layer);
   }
   return layers;
 }
@@ -367,12 +386,13 @@ void Rebalancer::StartRepair() {
   computation->placement_version = current.version;
   StartComputation(std::move(computation),
                    [constraints, pick_rates = std::move(pick_rates), placement = current.placement,
+                    failing_replicas = state_.failing_replicas,
                     machines = MachineSet::MakeFull(state_.config.GetMachineCount())](
                        const MachineGraph& graph, Computation& result) {
                      for (const auto& [layer, rates] : pick_rates) {
                        const HostLists hosts = placement->ListLiveHosts(layer, machines);
-                       const HostLists repaired =
-                           ReplaceLostHosts(graph, hosts, rates, constraints);
+                       const HostLists repaired = ReplaceLostHosts(
+                           graph, hosts, rates, constraints, failing_replicas.ListHosts(layer));
                        if (repaired == hosts) continue;
                        result.repair_move_count += CountMoves(hosts, repaired);
                        result.repaired_hosts[layer] = PackedHosts(repaired);
@@ -470,7 +490,8 @@ void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
 }
 
 void Rebalancer::RequestNextChange(Time now) {
-  const HostConstraints constraints = MakeConstraints();
+  const HostConstraints serving = MakeConstraints();
+  const HostConstraints constraints = MakeConstraints(state_.probation_workers);
   const auto is_available = [&](MachineId host) {
     return constraints.available_hosts.Contains(host);
   };
@@ -483,17 +504,16 @@ void Rebalancer::RequestNextChange(Time now) {
   for (auto entry = targets_.begin(); entry != targets_.end();) {
     const int layer = entry->first;
     const HostLists hosts = GetHosts(layer);
+    const HostLists failing_hosts = state_.failing_replicas.ListHosts(layer);
     HostLists next = PlanNextChange(hosts, entry->second.Unpack(), constraints.slot_limits,
-                                    constraints.redundancy);
+                                    serving.redundancy, failing_hosts);
     // A host that has failed since the search must not become an expert's only one.
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
+    KeepServingHosts(hosts, serving.redundancy, serving.available_hosts, failing_hosts, next);
     KeepLastHosts(hosts, groups, next);
-    // A worker on probation gets only further replicas.
-    if (!(state_.failing_hosts & constraints.available_hosts).IsEmpty())
-      KeepLastHosts(hosts, std::array{constraints.available_hosts - state_.failing_hosts}, next);
-    if (next == hosts && ExceedsBudget(hosts)) budget_repair_time_ = now + kRetryDelay;
+    if (next == hosts && ExceedsBudget(layer)) budget_repair_time_ = now + kRetryDelay;
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
     rows[layer] = MakePlacementRow(next, machine_count);
   }

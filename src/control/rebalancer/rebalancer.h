@@ -78,10 +78,12 @@ class Rebalancer {
   [[nodiscard]] MachineSet GetServingHosts() const;
   [[nodiscard]] HostLists GetHosts(int layer) const;
   [[nodiscard]] std::vector<HostGroup> ListHostGroups() const;
-  [[nodiscard]] HostConstraints MakeConstraints() const;
+  // `trial_hosts` do not serve, but count as if they did.
+  [[nodiscard]] HostConstraints MakeConstraints(const MachineSet& trial_hosts = {}) const;
   [[nodiscard]] HostConstraints MakeSearchConstraints() const;
   [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
-  [[nodiscard]] bool ExceedsBudget(const HostLists& hosts) const;
+  // The replicas that wait for a successful call do not count, or none would get one.
+  [[nodiscard]] bool ExceedsBudget(int layer) const;
   // Returns up to `max_count` layers with an expert that has too few serving hosts, or with too
   // many replicas.
   [[nodiscard]] std::vector<int> ListDeficientLayers(int max_count) const;
@@ -119,7 +121,8 @@ class Rebalancer {
   MachineSet drained_machines_;
   bool is_compute_bound_ = false;
   MachineSet slow_hosts_;
-  MachineSet failing_hosts_;  // As of the latest UpdateHosts.
+  MachineSet probation_workers_;  // Both as of the latest UpdateHosts.
+  ReplicaSet failing_replicas_;
   PlacementVersion placement_version_ = 0;
   bool needs_repair_ = false;
   bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.

@@ -70,6 +70,49 @@ TEST_F(RebalancerTest, FollowsEachHotExpertAndThenMovesNothing) {
   EXPECT_EQ(GetHosts(), converged);
 }
 
+TEST_F(RebalancerTest, WorkerOnProbationGetsReplicasButReplacesNoRequiredOne) {
+  ClusterState& state = driver_.GetState();
+  state.config.min_replica_count = 2;
+  state.absent_workers = MachineSet::MakeFull(32);
+  state.absent_workers.Erase(0);
+  state.busy_workers = state.failing_hosts = state.absent_workers;
+  const auto expect_two_serving_hosts = [&] {
+    EXPECT_THAT(RemoveUnavailableHosts(GetHosts(), state.view.members - state.absent_workers),
+                testing::Each(testing::SizeIs(testing::Ge(2))));
+  };
+  RunSkewedSteps(3, 3);
+  expect_two_serving_hosts();
+  ASSERT_TRUE((driver_.GetPlacement().GetAllHosts() & state.absent_workers).IsEmpty());
+  state.probation_workers = state.absent_workers;
+  for (int step = 0; step < 5; ++step) {
+    RunSkewedSteps(1, 3);
+    expect_two_serving_hosts();
+  }
+  EXPECT_FALSE((driver_.GetPlacement().GetAllHosts() & state.probation_workers).IsEmpty());
+}
+
+TEST_F(RebalancerTest, ReplacesAFailingReplicaAndNeverReliesOnOne) {
+  std::vector<Replica>& failing_replicas = driver_.GetState().failing_replicas.replicas;
+  const MachineId working_host = GetHosts()[7].front() == 9 ? 10 : 9;
+  for (MachineId machine = 0; machine < kMachineCount; ++machine) {
+    if (machine != working_host) failing_replicas.push_back({0, 7, machine});
+  }
+  for (int step = 0; step < 5; ++step) {
+    RunSkewedSteps(1, 3 + step);
+    EXPECT_THAT(GetHosts()[7], testing::Contains(working_host));
+  }
+}
+
+TEST_F(RebalancerTest, ExpertThatHasFailedEverywhereKeepsALiveReplica) {
+  ClusterState& state = driver_.GetState();
+  for (MachineId machine = 0; machine < kMachineCount; ++machine)
+    state.failing_replicas.replicas.push_back({0, 7, machine});
+  RunSkewedSteps(2, 3);
+  state.view.members = state.view.members - MachineSet(GetHosts()[7]);
+  RunSkewedSteps(2, 3);
+  EXPECT_THAT(GetHosts()[7], testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(RebalancerTest, FollowsEachModerateShiftBeforeTheNextScheduledSearch) {
   // Such an expert gets 56% of the tokens, and each other one 11%.
   int previous_expert = 3;

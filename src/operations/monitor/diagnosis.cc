@@ -13,16 +13,18 @@
 namespace hulmesh {
 namespace {
 
-// Returns the experts whose hosts among `machines` match in at least one layer.
+// Returns the experts whose hosts among `machines` match in at least one layer. `matches` takes
+// those hosts, and then the ones that are no `failing_replicas`.
 template <typename Predicate>
 std::vector<int> FindExperts(const ClusterConfig& config, const MachineSet& machines,
-                             Predicate matches) {
+                             const ReplicaSet& failing_replicas, Predicate matches) {
   const Placement placement = config.MakePlacement();
   std::set<int> experts;
-  for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
+  for (int layer = 0; layer < CountDistinctLayers(config, failing_replicas); ++layer) {
     const HostLists hosts = placement.ListLiveHosts(layer, machines);
+    const HostLists working_hosts = RemoveReplicas(hosts, failing_replicas.ListHosts(layer));
     for (int expert = 0; expert < config.expert_count; ++expert) {
-      if (matches(hosts[expert])) experts.insert(expert);
+      if (matches(hosts[expert], working_hosts[expert])) experts.insert(expert);
     }
   }
   return {experts.begin(), experts.end()};
@@ -108,7 +110,7 @@ std::set<int> FindUnservedExperts(const ClusterConfig& config, const ClusterStat
   const auto output = std::inserter(experts, experts.end());
   const auto add_lost_experts = [&](HostGroup group) {
     group.serving_hosts = group.serving_hosts | (group.machines & status.awaited_workers);
-    std::ranges::copy(FindLostExperts(config, group), output);
+    std::ranges::copy(FindLostExperts(config, group, status.failing_replicas), output);
   };
   for (const HostGroup& hosts : ListExpertHostSets(status))
     add_lost_experts({hosts.machines, hosts.serving_hosts, /*needs_all_experts=*/true});
@@ -116,22 +118,24 @@ std::set<int> FindUnservedExperts(const ClusterConfig& config, const ClusterStat
   return experts;
 }
 
-std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group) {
-  return FindExperts(config, MachineSet::MakeFull(config.GetMachineCount()),
-                     [&](const auto& hosts) {
+std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group,
+                                 const ReplicaSet& failing_replicas) {
+  return FindExperts(config, MachineSet::MakeFull(config.GetMachineCount()), failing_replicas,
+                     [&](const auto& hosts, const auto& working_hosts) {
                        return (group.needs_all_experts || HasHostIn(hosts, group.machines)) &&
-                              !HasHostIn(hosts, group.serving_hosts);
+                              !HasHostIn(working_hosts, group.serving_hosts);
                      });
 }
 
 std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& machines) {
-  return FindExperts(config, machines, [](const auto& hosts) { return hosts.empty(); });
+  return FindExperts(config, machines, {},
+                     [](const auto& hosts, const auto&) { return hosts.empty(); });
 }
 
-std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
-                                            const MachineSet& machines) {
+std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config, const MachineSet& machines,
+                                            const ReplicaSet& failing_replicas) {
   const RedundancyRule rule(config, MachineSet::MakeFull(config.GetMachineCount()));
-  return FindExperts(config, machines, [&](const auto& hosts) {
+  return FindExperts(config, machines, failing_replicas, [&](const auto&, const auto& hosts) {
     return !hosts.empty() && !rule.IsSatisfiedBy(hosts);
   });
 }

@@ -33,11 +33,13 @@ namespace hulmesh {
 
 // Returns the experts that `group` needs in some layer, and that none of its serving hosts has
 // there.
-[[nodiscard]] std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group);
+[[nodiscard]] std::vector<int> FindLostExperts(const ClusterConfig& config, const HostGroup& group,
+                                               const ReplicaSet& failing_replicas);
 
 // Returns the experts that have a host among `machines`, but fewer than --min-replicas requires.
 [[nodiscard]] std::vector<int> FindUnderReplicatedExperts(const ClusterConfig& config,
-                                                          const MachineSet& machines);
+                                                          const MachineSet& machines,
+                                                          const ReplicaSet& failing_replicas = {});
 
 // Returns whether the sources find enough holders for a result among `members`, without
 // `failed_disks`.

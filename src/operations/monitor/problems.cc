@@ -34,6 +34,15 @@ std::string DescribeLinks(const json& document, const char* field, const char* s
   return names.empty() ? "" : fmt::format("links {} are {}", FormatList(names), state);
 }
 
+std::string DescribeFailingReplicas(const json& document) {
+  json names = json::array();
+  for (const json& replica : document.value("failing_replicas", json::array())) {
+    names.push_back(fmt::format("expert {} of layer {} on machine {}", replica["expert"].dump(),
+                                replica["layer"].dump(), replica["machine"].dump()));
+  }
+  return names.empty() ? "" : "workers keep raising for " + FormatList(names);
+}
+
 // A healthy member has completed a write, which proves a quorum, even of one member after a
 // recovery.
 std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
@@ -162,6 +171,7 @@ constexpr std::array kRules = std::to_array<Rule>({
        return DescribeList(document, "absent_workers",
                            "the workers of machines {} are absent, paused, blocked or failing");
      }},
+    {"failing_replicas", false, DescribeFailingReplicas},
     {"etcd_member", false,
      [](const json& document) { return DescribeUnhealthyEtcd(document, false); }},
     {"slow_machines", false,

@@ -192,6 +192,21 @@ json DescribePlacementChanges(const std::vector<PlacementChange>& changes) {
   return descriptions;
 }
 
+json DescribeFailingReplicas(const ClusterConfig& config, const ClusterStatus& status) {
+  json descriptions = json::array();
+  if (status.failing_replicas.IsEmpty()) return descriptions;
+  const Placement placement = config.MakePlacement();
+  for (const Replica& replica : status.failing_replicas.replicas) {
+    if (replica.layer >= config.layer_count || replica.expert >= config.expert_count ||
+        !replica.IsIn(placement)) {
+      continue;
+    }
+    descriptions.push_back(
+        {{"layer", replica.layer}, {"expert", replica.expert}, {"machine", replica.machine}});
+  }
+  return descriptions;
+}
+
 json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
   const ClusterConfig& config = snapshot.config;
   const auto get_result_count = [&](std::uint64_t ResultCounts::*count) {
@@ -205,7 +220,8 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
   };
   std::set<int> under_replicated_experts;
   for (const HostGroup& hosts : ListExpertHostSets(status)) {
-    for (const int expert : FindUnderReplicatedExperts(config, hosts.serving_hosts))
+    for (const int expert :
+         FindUnderReplicatedExperts(config, hosts.serving_hosts, status.failing_replicas))
       under_replicated_experts.insert(expert);
   }
   const std::optional<std::string> storage_error = DescribeStorageError(config, status);
@@ -220,6 +236,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"under_replicated_experts", under_replicated_experts},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
+      {"failing_replicas", DescribeFailingReplicas(config, status)},
       {"slow_workers", status.slow_workers.ToVector()},
       {"slow_machines", status.slow_machines.ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},

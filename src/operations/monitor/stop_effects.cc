@@ -27,7 +27,8 @@ std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterSt
   std::set<int> experts;
   for (const HostGroup& hosts : host_sets) {
     std::ranges::copy(
-        FindLostExperts(config, {hosts.machines - remaining, hosts.serving_hosts & reliable_hosts}),
+        FindLostExperts(config, {hosts.machines - remaining, hosts.serving_hosts & reliable_hosts},
+                        status.failing_replicas),
         std::inserter(experts, experts.end()));
   }
   return experts;
