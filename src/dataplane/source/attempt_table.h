@@ -22,6 +22,7 @@ class AttemptTable {
     Epoch epoch = 0;
     TokenRoute route;  // With the client's token index.
     std::uint32_t window_generation = 0;
+    Time send_time{};
   };
 
   explicit AttemptTable(std::uint32_t token_count) : tokens_(token_count) {}

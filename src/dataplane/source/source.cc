@@ -131,15 +131,16 @@ bool Source::HasNewTokens() const {
 }
 
 Time Source::GetNextSendTime() const {
-  return HasNewTokens() && IsWindowOpen() ? round_->router->GetNextSendTime() : kNever;
+  const Time open_time = HasNewTokens() ? GetWindowOpenTime() : kNever;
+  return open_time == kNever ? kNever : std::max(open_time, round_->router->GetNextSendTime());
 }
 
 // A scheduled token already counts as pending, but a fault or a drop can schedule more than fit.
 Time Source::GetNextRetryTime() const {
-  return HasRetries() && window_->IsOpen(window_call_, &SendWindow::TokenCounts::sent_count,
-                                         GetWindowTokenCount())
-             ? round_->retries.begin()->first
-             : kNever;
+  if (!HasRetries()) return kNever;
+  return std::max(round_->retries.begin()->first,
+                  window_->GetOpenTime(window_call_, &SendWindow::TokenCounts::sent_count,
+                                       GetWindowTokenCount()));
 }
 
 void Source::SendRetries() {

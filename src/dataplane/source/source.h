@@ -59,10 +59,10 @@ class Source {
   void SendNewTokens();
   [[nodiscard]] Time GetNextRetryTime() const;
   [[nodiscard]] Time GetNextSendTime() const;
-  // True if the window takes no new token of the job's later calls.
-  [[nodiscard]] bool AreLaterCallsBlocked() const {
-    return !window_->HasSpaceForLaterCalls(&SendWindow::TokenCounts::pending_count,
-                                           GetWindowTokenCount());
+  // The window takes no new token of the job's later calls before this time.
+  [[nodiscard]] Time GetLaterCallsOpenTime() const {
+    return window_->GetLaterCallsOpenTime(&SendWindow::TokenCounts::pending_count,
+                                          GetWindowTokenCount());
   }
   [[nodiscard]] const std::shared_ptr<SendWindow>& GetWindow() const { return window_; }
   [[nodiscard]] std::optional<PlacementVersion> GetPlacementVersion() const;
@@ -148,7 +148,8 @@ class Source {
   void UpdateStage(std::uint32_t token_index, Stage stage);
   // Returns the size of the job's window while no attempts are dropped.
   [[nodiscard]] std::size_t GetWindowTokenCount() const;
-  [[nodiscard]] bool IsWindowOpen() const;
+  // Returns the time from which the window takes a new token.
+  [[nodiscard]] Time GetWindowOpenTime() const;
   // True while a one-call round has only tokens left whose rows have not arrived. It then needs no
   // placement, so that a paused client delays no change of that.
   [[nodiscard]] bool IsAwaitingRows() const;

@@ -36,6 +36,9 @@ bool Source::IsLongStep() const {
 }
 
 std::size_t Source::GetWindowTokenCount() const {
+  // The hosts keep all tokens of such a step, and return their terms at once. So a window would
+  // cost round trips, and not lower the peak of the queues.
+  if (tag_.is_two_call != 0) return SendWindow::kUnlimited;
   const ClusterConfig& config = context_.config;
   const bool is_builtin = config.expert_mode == ExpertMode::kBuiltin;
   const bool has_large_window =
@@ -50,13 +53,15 @@ std::size_t Source::GetWindowTokenCount() const {
   return (byte_count - 1) / config.GetResultRowBytes() + 1;
 }
 
-bool Source::IsWindowOpen() const {
-  return window_->IsOpen(window_call_, &SendWindow::TokenCounts::pending_count,
-                         GetWindowTokenCount()) &&
-         (tag_.is_two_call != 0 ||
-          attempts_.GetPendingCount() * context_.sharing_count <
-              std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
-          !IsLongStep());
+Time Source::GetWindowOpenTime() const {
+  if (tag_.is_two_call == 0 &&
+      attempts_.GetPendingCount() * context_.sharing_count >=
+          std::max(kMinWindowTokenCount, GetTokenCount() / 2) &&
+      IsLongStep()) {
+    return kNever;
+  }
+  return window_->GetOpenTime(window_call_, &SendWindow::TokenCounts::pending_count,
+                              GetWindowTokenCount());
 }
 
 void Source::UpdateStage(std::uint32_t token_index, Stage stage) {
@@ -78,7 +83,10 @@ void Source::ScheduleResend(std::uint32_t token_index, Duration delay) {
 }
 
 void Source::HandleDroppedAttempt(const Attempt& attempt) {
-  const Duration delay = window_->HandleDrop(attempt.window_generation);
+  const bool is_delivered = attempts_.GetStage(attempt.route.token_index) == Stage::kDelivered;
+  const Duration delay = window_->HandleDrop(
+      attempt.window_generation, is_delivered ? Duration{} : context_.now - attempt.send_time,
+      context_.now);
   // With equal delays, the tokens of two sources could displace each other in every attempt.
   const std::uint64_t bits = MixBits(context_.now.count() + context_.machine);
   ScheduleResend(attempt.route.token_index, delay - Duration(bits % (delay.count() / 2 + 1)));
@@ -106,7 +114,8 @@ void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
   const std::uint32_t handle =
       attempts_.AddAttempt({round_->relay->GetTag().epoch,
                             {token_index, 0, route.nodes, std::move(route.backup_paths)},
-                            window_->GetGeneration()});
+                            window_->GetGeneration(),
+                            context_.now});
   SetStage(token_index, Stage::kSent);
   thread_local Bytes encoded_route;
   EncodeRoute(route.nodes, GetExpertIds(token_index), batch_->GetWeights(token_index),

@@ -67,7 +67,8 @@ void SourceSet::Poll() {
     source.SendNewTokens();
     if (!source.HasNewTokens()) {
       entry = routing_sources_.erase(entry);
-    } else if (source.GetNextSendTime() <= context_.now || source.AreLaterCallsBlocked()) {
+    } else if (source.GetNextSendTime() <= context_.now ||
+               source.GetLaterCallsOpenTime() > context_.now) {
       entry = SkipJob(routing_sources_, entry);
     } else {
       ++entry;
@@ -84,8 +85,9 @@ Time SourceSet::GetNextDeadline() const {
   for (auto entry = routing_sources_.begin();
        entry != routing_sources_.end() && deadline > context_.now;) {
     deadline = std::min(deadline, entry->second->GetNextSendTime());
-    entry =
-        entry->second->AreLaterCallsBlocked() ? SkipJob(routing_sources_, entry) : std::next(entry);
+    const Time open_time = entry->second->GetLaterCallsOpenTime();
+    if (open_time > context_.now) deadline = std::min(deadline, open_time);
+    entry = open_time > context_.now ? SkipJob(routing_sources_, entry) : std::next(entry);
   }
   return deadline;
 }
