@@ -7,6 +7,7 @@
 #include "node/client_gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
+#include "storage/replication/backup_drop.h"
 
 namespace hulmesh {
 
@@ -18,6 +19,9 @@ class TransportAdapter final : public TransportListener {
   explicit TransportAdapter(NodeComponents& node) : node_(node) {}
   void HandleNeighborMessage(Port port, ByteView message) override;
   void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
+  [[nodiscard]] Bytes RemoveBackupRows(ByteView message) override {
+    return hulmesh::RemoveBackupRows(message);
+  }
 
  private:
   NodeComponents& node_;

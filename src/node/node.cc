@@ -161,6 +161,11 @@ void Node::HandleOutput(int /*shard_index*/, const plane_output::BackupReceived&
   }
 }
 
+void Node::HandleOutput(int /*shard_index*/, const plane_output::BackupDropped& output) {
+  parts_->has_control_input = true;
+  parts_->store->HandleBackupDrop(output.epoch, output.sender, output.drop);
+}
+
 void Node::HandleOutput(int shard_index, const plane_output::LinkFailed& output) {
   if (parts_->monitor.GetSession(output.port) != output.session) return;
   ResetLink(output.port, output.level, fmt::format("in shard {}, {}", shard_index, output.reason));

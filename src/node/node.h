@@ -210,6 +210,7 @@ class Node final : public LinkEndpoint {
   void HandleOutput(int shard_index, const plane_output::ClientRefused& output);
   void HandleOutput(int shard_index, plane_output::EncodedResults output);
   void HandleOutput(int shard_index, const plane_output::BackupReceived& output);
+  void HandleOutput(int shard_index, const plane_output::BackupDropped& output);
   void HandleOutput(int shard_index, const plane_output::LinkFailed& output);
   void HandleOutput(int shard_index, plane_output::Counters counters);
   void HandleOutput(int shard_index, const plane_output::ClientCheckRequested& output);

@@ -97,6 +97,12 @@ struct BackupReceived {
   BackupBlock block;
 };
 
+struct BackupDropped {
+  Epoch epoch = 0;
+  MachineId sender = 0;
+  BackupDrop drop;
+};
+
 // The plane has stopped using its connection of this session.
 struct LinkFailed {
   Port port = 0;
@@ -114,9 +120,10 @@ struct Counters {
 
 }  // namespace plane_output
 
-using PlaneOutput = std::variant<ShardEvent, plane_output::ClientMessages,
-                                 plane_output::ClientRefused, plane_output::EncodedResults,
-                                 plane_output::BackupReceived, plane_output::LinkFailed,
-                                 plane_output::Counters, plane_output::ClientCheckRequested>;
+using PlaneOutput =
+    std::variant<ShardEvent, plane_output::ClientMessages, plane_output::ClientRefused,
+                 plane_output::EncodedResults, plane_output::BackupReceived,
+                 plane_output::BackupDropped, plane_output::LinkFailed, plane_output::Counters,
+                 plane_output::ClientCheckRequested>;
 
 }  // namespace hulmesh

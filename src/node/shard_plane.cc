@@ -81,7 +81,8 @@ void ShardPlane::Apply(const plane_input::ExpertCallsEnded& input) {
 }
 
 void ShardPlane::Apply(const plane_input::SendBackup& input) {
-  transport_.SendBackup(input.block.id.call.job, input.destination, Encode(input.block), input.path,
+  transport_.SendBackup(input.block.id.call.job, input.destination,
+                        Encode(BackupBlock::kType, input.block), input.path,
                         input.block.rows->GetRecords());
 }
 
@@ -206,6 +207,15 @@ void ShardPlane::HandleUnicast(Channel channel, MachineId sender, ByteView messa
                        "a shard's connection has a message of channel={}",
                        static_cast<int>(channel));
   Reader reader(message);
+  const auto type = reader.Take<StorageMessageType>();
+  if (type == BackupDrop::kType) {
+    output_.emplace_back(
+        plane_output::BackupDropped{transport_.GetEpoch(), sender, reader.Take<BackupDrop>()});
+    return;
+  }
+  Require<CorruptData>(type == BackupBlock::kType,
+                       "a shard's connection has a storage message of type={}",
+                       static_cast<int>(type));
   auto block = reader.Take<BackupBlock>();
   block.rows = std::make_shared<RowBlock>(reader.GetRemainingBytes());
   output_.emplace_back(

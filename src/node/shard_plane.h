@@ -7,6 +7,7 @@
 #include "dataplane/shard/data_shard.h"
 #include "dataplane/transport/link_endpoint.h"
 #include "node/plane_messages.h"
+#include "storage/replication/backup_drop.h"
 
 namespace hulmesh {
 
@@ -77,6 +78,9 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
 
   void HandleNeighborMessage(Port port, ByteView message) override;
   void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
+  [[nodiscard]] Bytes RemoveBackupRows(ByteView message) override {
+    return hulmesh::RemoveBackupRows(message);
+  }
   void SendToClient(ConnectionId connection, ByteView messages, ByteView row) override;
   void StoreResult(const SourceId& source, const TokenResult& result,
                    const BackupPaths& paths) override;

@@ -214,10 +214,11 @@ def test_node_survives_a_hot_expert_under_the_lowest_limit_at_which_it_starts(hu
             node.wait()
 
 
-@pytest.mark.xfail(strict=False, reason="NW567")
-def test_relay_of_backups_survives_a_slow_link(create_hosts):
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_relay_of_backups_survives_a_slow_link(create_hosts, thread_count):
     flags = ("--topology=mesh:1x1x10", "--experts=10", "--top-k=1", "--hidden=7168", "--no-fsync")
-    flags += ("--link-rate=800Mbit", "--compression=off", "--data-threads=1", "--allow-faults")
+    flags += ("--link-rate=800Mbit", "--compression=off", "--allow-faults")
+    flags += (f"--data-threads={thread_count}",)
     hosts = create_hosts(a="machines=0-7 etcd", b="machines=8-9 etcd", c="etcd")
     hosts.flags = flags
     hosts.start_all()

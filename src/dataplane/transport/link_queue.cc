@@ -32,10 +32,11 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
   const std::uint64_t head_hash = head.size() == 1 ? HashBytes(head[0]) : HashParts(head);
   bucket.entries.Push({HashRecord(head_hash, payload), size, attributes.category,
                        attributes.outlives_epoch, attributes.allows_detour,
-                       attributes.wakes_receiver});
+                       attributes.wakes_receiver, attributes.is_relayed_backup});
   for (const ByteView part : head) bucket.bytes.Append(part, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
+  if (attributes.is_relayed_backup) relayed_backup_byte_count_ += size;
   if (bucket.stream == nullptr) return;
   stream_byte_count_ += size;
   ++stream_record_count_;
@@ -45,6 +46,7 @@ LinkQueue::Entry LinkQueue::PopEntry(Bucket& bucket) {
   const Entry entry = bucket.entries.GetFront();
   bucket.entries.Pop();
   byte_count_ -= entry.size;
+  if (entry.is_relayed_backup) relayed_backup_byte_count_ -= entry.size;
   if (bucket.stream != nullptr) {
     stream_byte_count_ -= entry.size;
     --stream_record_count_;

@@ -44,6 +44,7 @@ struct RecordAttributes {
   bool outlives_epoch = false;
   bool allows_detour = false;
   bool wakes_receiver = false;  // Ends its batching delay.
+  bool is_relayed_backup = false;
   // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
   std::uint16_t priority = 0;
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup or a fetch.
@@ -93,6 +94,7 @@ class LinkQueue {
   // These two count the dispatch and combine records.
   [[nodiscard]] std::size_t GetStreamByteCount() const { return stream_byte_count_; }
   [[nodiscard]] std::size_t GetStreamRecordCount() const { return stream_record_count_; }
+  [[nodiscard]] std::size_t GetRelayedBackupByteCount() const { return relayed_backup_byte_count_; }
 
   void Clear();
   void RemoveStream(const StepStream& stream);
@@ -112,9 +114,10 @@ class LinkQueue {
     std::uint64_t hash;
     std::uint32_t size;
     ByteCategory category;
-    bool outlives_epoch;
-    bool allows_detour;
-    bool wakes_receiver;
+    bool outlives_epoch : 1;
+    bool allows_detour : 1;
+    bool wakes_receiver : 1;
+    bool is_relayed_backup : 1;
   };
   // The records of one key and stream, oldest first.
   struct Bucket {
@@ -143,6 +146,7 @@ class LinkQueue {
   std::size_t byte_count_ = 0;
   std::size_t stream_byte_count_ = 0;
   std::size_t stream_record_count_ = 0;
+  std::size_t relayed_backup_byte_count_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
   JobTurns turns_{kTurnBytes, kBurstBytes};  // Has the jobs with buckets of TrafficClass::kStep.

@@ -39,6 +39,11 @@ ByteView GetRoutedContent(ByteView record) {
   return record.subspan(offset);
 }
 
+bool IsBackupRecord(ByteView record) {
+  return ReadHeader<RecordHeader>(record).GetType() == RecordType::kRouted &&
+         ReadHeader<RoutedHeader>(record).channel == Channel::kBackup;
+}
+
 }  // namespace
 
 Transport::Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener)
@@ -245,28 +250,46 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   HandleRecords(detour.arrival_port, {{SplitRecord(inner)}}, stream, number);
 }
 
+Bytes Transport::RemoveBackupRows(ByteView record) {
+  const ByteView message = GetRoutedContent(record).subspan(sizeof(BackupHeader));
+  const Bytes replacement = listener_.RemoveBackupRows(message);
+  if (replacement.empty()) return {};
+  Bytes bytes = ConcatenateBytes({{record.first(record.size() - message.size()), replacement}});
+  StoreUnaligned(bytes.data(), RecordHeader(RecordType::kRouted, bytes.size()));
+  return bytes;
+}
+
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
                               StepStream* stream, ByteView suffix) {
   const Port port = path[header.next_hop++];
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
+  const bool is_detour = header.channel == Channel::kDetour;
+  const auto lacks_backup_space = [&] {
+    return step_handler_ != nullptr && !step_handler_->HasBackupSpace(port);
+  };
   RecordAttributes record;
-  Bytes replacement;
-  if (header.channel == Channel::kDetour) {
+  Bytes replacement;  // Of what follows the channel's header.
+  if (is_detour) {
     const std::uint16_t priority = ReadHeader<DetourHeader>(content).priority;
-    record = ClassifyRecord(content.subspan(sizeof(DetourHeader)));
+    const ByteView inner = content.subspan(sizeof(DetourHeader));
+    record = ClassifyRecord(inner);
     record.allows_detour = false;
+    record.is_relayed_backup = IsBackupRecord(inner);
+    if (record.is_relayed_backup && lacks_backup_space()) replacement = RemoveBackupRows(inner);
     if (record.category == ByteCategory::kDispatch || record.category == ByteCategory::kCombine) {
       if (stream == nullptr) return;
       record.priority = priority;
       record.stream = stream;
-      replacement = step_handler_->ReplaceDetouredRecord(*stream, port,
-                                                         content.subspan(sizeof(DetourHeader)));
+      replacement = step_handler_->ReplaceDetouredRecord(*stream, port, inner);
     }
   } else {
     ClassifyRouted(header.channel, content, record);
+    record.is_relayed_backup = header.channel == Channel::kBackup && header.next_hop > 1;
+    if (record.is_relayed_backup && lacks_backup_space())
+      replacement = listener_.RemoveBackupRows(content.subspan(sizeof(BackupHeader)));
   }
   if (!replacement.empty()) {
-    content = content.first(sizeof(DetourHeader));
+    content = content.first(is_detour ? sizeof(DetourHeader) : sizeof(BackupHeader));
     suffix = replacement;
     header.header = {RecordType::kRouted,
                      sizeof(header) + path.size() + content.size() + suffix.size()};

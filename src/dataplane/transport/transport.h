@@ -24,6 +24,9 @@ class TransportListener {
 
   virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
+  // Returns what a relay without space forwards instead of another machine's backup message, or no
+  // bytes to keep that.
+  [[nodiscard]] virtual Bytes RemoveBackupRows(ByteView /*message*/) { return {}; }
 };
 
 // A record of a frame whose checksum is correct.
@@ -59,6 +62,8 @@ class StepRecordHandler {
                                                     ByteView /*record*/) {
     return {};
   }
+  // True if the queue of `port` takes a further backup of another machine.
+  [[nodiscard]] virtual bool HasBackupSpace(Port /*port*/) { return true; }
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
@@ -176,6 +181,8 @@ class Transport {
   // The record continues with `suffix`; `content` includes the channel's header.
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream,
                      ByteView suffix = {});
+  // Returns a routed backup record without its rows, or no bytes if it has none.
+  [[nodiscard]] Bytes RemoveBackupRows(ByteView record);
   // Returns true if only a detour may send the front record of `port`.
   [[nodiscard]] bool IsWaitingForDetour(Port port) const;
   [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;

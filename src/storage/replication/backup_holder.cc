@@ -10,7 +10,9 @@ namespace {
 
 // A rank that is later than this must not make the others look late.
 constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
-constexpr std::uint64_t kMinCreditBytes = kBackupWindowBytes / 8;
+constexpr std::uint64_t kCreditsPerWindow = 8;
+// After drops, a window grows by one byte for each this many that arrive.
+constexpr std::uint64_t kBytesPerWindowIncrement = 8;
 // A backlog takes this much whatever the memory, so each repetition of rows makes progress.
 constexpr std::size_t kMinBacklogBytes = 1 << 20;
 constexpr Duration kBacklogReportInterval = kSlowSyncTime / 4;
@@ -31,6 +33,10 @@ void BackupHolder::PendingCopy::AddToken(std::uint32_t token_index) {
   ++stored_row_count;
   if (token_index / 8 >= token_bitmap.size()) token_bitmap.resize(token_index / 8 + 1);
   token_bitmap[token_index / 8] |= 1U << (token_index % 8);
+}
+
+bool BackupHolder::Credit::IsDue() const {
+  return unsent_bytes * kCreditsPerWindow >= kBackupWindowBytes - withheld_bytes;
 }
 
 void BackupHolder::AddRecoveredCopy(const SealRecord& record) {
@@ -129,6 +135,18 @@ void BackupHolder::HandleBlock(MachineId rank, const BackupBlock& message) {
   SealIfComplete(*copy, message.id);
 }
 
+// The window keeps one byte, with which a source may send one row or block.
+void BackupHolder::HandleDrop(MachineId rank, const BackupDrop& message) {
+  peers_.SendBackupMessage(rank, message.request);
+  Credit& credit = credits_[rank];
+  const std::uint64_t withheld_bytes =
+      std::min(message.byte_count, kBackupWindowBytes - 1 - credit.withheld_bytes);
+  credit.withheld_bytes += withheld_bytes;
+  credit.unsent_bytes += message.byte_count - withheld_bytes;
+  has_due_credit_ |= credit.IsDue();
+  SendDueCredits();
+}
+
 void BackupHolder::HandleSeal(MachineId rank, const BackupSeal& message) {
   const Seal& seal = message.seal;
   Require<CorruptData>(seal.rank == rank && seal.epoch == peers_.GetEpoch(),
@@ -222,7 +240,12 @@ void BackupHolder::SendProgress(const Confirmation& confirmation, BackupStatus s
 // This machine's own source sees the backlog itself.
 void BackupHolder::AddCredit(MachineId rank, std::uint64_t byte_count) {
   if (rank == peers_.GetMachine()) return;
-  has_due_credit_ |= (credits_[rank] += byte_count) >= kMinCreditBytes;
+  Credit& credit = credits_[rank];
+  const std::uint64_t increment =
+      std::min(credit.withheld_bytes, byte_count / kBytesPerWindowIncrement);
+  credit.withheld_bytes -= increment;
+  credit.unsent_bytes += byte_count + increment;
+  has_due_credit_ |= credit.IsDue();
   SendDueCredits();
 }
 
@@ -254,9 +277,9 @@ void BackupHolder::SendDueCredits() {
   has_due_credit_ = false;
   backlog_bytes_ = 0;
   if (std::exchange(has_discarded_rows_, false)) RequestDiscardedRows();
-  for (auto& [rank, byte_count] : credits_) {
-    if (byte_count >= kMinCreditBytes)
-      peers_.SendBackupMessage(rank, BackupCredit{std::exchange(byte_count, 0)});
+  for (auto& [rank, credit] : credits_) {
+    if (credit.IsDue())
+      peers_.SendBackupMessage(rank, BackupCredit{std::exchange(credit.unsent_bytes, 0)});
   }
 }
 

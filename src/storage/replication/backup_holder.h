@@ -35,6 +35,7 @@ class BackupHolder {
   void HandleRow(MachineId rank, const BackupRow& message);
   // Has the requirements of CopyStore::AppendBlock.
   void HandleBlock(MachineId rank, const BackupBlock& message);
+  void HandleDrop(MachineId rank, const BackupDrop& message);
   void HandleSeal(MachineId rank, const BackupSeal& message);
   void HandleInquiry(MachineId rank, const BackupInquiry& message);
   void HandleProbe(MachineId rank, const BackupProbe& message);
@@ -64,6 +65,13 @@ class BackupHolder {
     // Throws CorruptData if the index is out of range.
     [[nodiscard]] bool HasToken(std::uint32_t token_index) const;
     void AddToken(std::uint32_t token_index);
+  };
+  // What this machine has not yet returned of one source's window.
+  struct Credit {
+    std::uint64_t unsent_bytes = 0;
+    std::uint64_t withheld_bytes = 0;  // After drops. Always below kBackupWindowBytes.
+
+    [[nodiscard]] bool IsDue() const;
   };
   struct Confirmation {
     SyncTicket ticket = 0;
@@ -107,8 +115,8 @@ class BackupHolder {
   CopyCatalog& catalog_;
   DiskHealth& health_;
   std::map<CallId, std::vector<PendingCopy>> copies_;
-  std::set<CallId> awaiting_calls_;             // Those with a copy that has awaited space.
-  std::map<MachineId, std::uint64_t> credits_;  // That are not sent yet.
+  std::set<CallId> awaiting_calls_;  // Those with a copy that has awaited space.
+  std::map<MachineId, Credit> credits_;
   bool has_due_credit_ = false;
   bool has_discarded_rows_ = false;  // Of any copy. Implies `has_due_credit_`.
   std::size_t backlog_bytes_ = 0;    // Of the rows that have arrived during the present backlog.

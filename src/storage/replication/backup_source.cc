@@ -203,6 +203,19 @@ void BackupSource::HandleCredit(MachineId sender, const BackupCredit& credit) {
   if (window.has_unsent_rows) SendUnsentRows(sender);
 }
 
+// A holder that does not stream names its missing rows before it gets any.
+void BackupSource::HandleResendRequest(MachineId sender, const BackupResendRequest& request) {
+  Backup* const backup = FindOpenBackup(request.id.call);
+  if (backup == nullptr || backup->id.attempt != request.id.attempt) return;
+  const auto holder = std::ranges::find(backup->holders, sender, &Holder::machine);
+  if (holder == backup->holders.end() || holder->state != HolderState::kStreaming) return;
+  if (DeferRows(*backup, *holder, backup->rows.GetEnd())) {
+    holder->resend_requests.push_back(request);
+  } else {
+    ResendRows(*backup, *holder, request);
+  }
+}
+
 void BackupSource::Poll() {
   if (CanResumeLocalCopies()) SendUnsentRows(peers_.GetMachine());
 }
@@ -285,8 +298,9 @@ void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const Bac
   backup.CountRow(row);
   const BackupRow row_message{backup.id, backup.description.row_count, row};
   const BackupRows::Cursor cursor = backup.rows.GetEnd();
-  const ByteView message = backup.rows.AppendRow(
-      row_message, backup.description.row_count - backup.row_count, config_.GetResultRowBytes());
+  const ByteView message = backup.rows.AppendRow(row_message, peers_.GetEpoch(), paths,
+                                                 backup.description.row_count - backup.row_count,
+                                                 config_.GetResultRowBytes());
   for (Holder& holder : backup.holders) {
     if (holder.state != HolderState::kStreaming) continue;
     const bool is_deferred = DeferRows(backup, holder, cursor);
@@ -597,6 +611,23 @@ void BackupSource::UseWindow(Holder& holder, std::uint64_t byte_count) {
   windows_[holder.machine].used_bytes += byte_count;
 }
 
+// A path of an earlier epoch may have a link that is down, which would lose the row.
+void BackupSource::SendRow(Backup& backup, Holder& holder, const BackupRows::Row& row) {
+  if (ContainsToken(holder.token_bitmap, row.fields.row.token_index)) return;
+  UseWindow(holder, kRowRecordHeadBytes + row.fields.row.bytes.size());
+  SendToHolder(backup, holder.machine, row.message, false,
+               row.epoch == peers_.GetEpoch() ? FindPath(row.paths, holder.machine)
+                                              : std::span<const Port>());
+}
+
+void BackupSource::SendBlockRow(Backup& backup, Holder& holder, const StoredRow& row) {
+  if (ContainsToken(holder.token_bitmap, row.token_index)) return;
+  const BackupRow message{backup.id, backup.description.row_count, row};
+  if (holder.machine == peers_.GetMachine())
+    return local_holder_.HandleRow(holder.machine, message);
+  SendRow(backup, holder, {.message = Encode(BackupRow::kType, message), .fields = message});
+}
+
 void BackupSource::SendBlock(Backup& backup, Holder& holder, BackupRows::Block& block) {
   const MachineId machine = holder.machine;
   const bool is_local = machine == peers_.GetMachine();
@@ -605,20 +636,12 @@ void BackupSource::SendBlock(Backup& backup, Holder& holder, BackupRows::Block& 
   };
   if ((is_local && block.is_shared) || block.epoch != peers_.GetEpoch() ||
       (!holder.token_bitmap.empty() && std::ranges::any_of(block.rows->GetRows(), is_stored))) {
-    for (const StoredRow& row : block.rows->GetRows()) {
-      if (is_stored(row)) continue;
-      const BackupRow message{backup.id, backup.description.row_count, row};
-      UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
-      if (is_local) {
-        local_holder_.HandleRow(machine, message);
-      } else {
-        SendToHolder(backup, machine, Encode(BackupRow::kType, message), false);
-      }
-    }
+    for (const StoredRow& row : block.rows->GetRows()) SendBlockRow(backup, holder, row);
     return;
   }
   block.is_shared = true;
-  const BackupBlock message{backup.id, backup.description.row_count, block.rows};
+  const BackupBlock message{backup.id, backup.description.row_count, block.rows,
+                            block.rows->GetRows().front().token_index};
   if (is_local) return local_holder_.HandleBlock(machine, message);
   UseWindow(holder, block.rows->GetRecords().size());
   environment_.SendBackupBlock(block.shard_index, machine, FindPath(block.paths, machine), message);
@@ -627,6 +650,7 @@ void BackupSource::SendBlock(Backup& backup, Holder& holder, BackupRows::Block& 
 void BackupSource::SendMissingRows(Backup& backup, Holder& holder, ByteView token_bitmap) {
   holder.token_bitmap.assign(token_bitmap.begin(), token_bitmap.end());
   holder.unsent_rows.emplace();
+  holder.resend_requests.clear();
   while (holder.unsent_rows && CanSendRow(backup, holder)) SendNextUnsentRow(backup, holder);
   if (holder.unsent_rows) windows_[holder.machine].has_unsent_rows = true;
 }
@@ -656,13 +680,25 @@ void BackupSource::SendUnsentRows(MachineId machine) {
   window.has_unsent_rows = !queues.empty();
 }
 
+void BackupSource::ResendRows(Backup& backup, Holder& holder, const BackupResendRequest& request) {
+  std::optional<BackupRows::Cursor> cursor = backup.rows.FindToken(request.token_index);
+  if (!cursor) return;
+  if (const std::optional<BackupRows::Row> row = backup.rows.TakeRow(*cursor))
+    return SendRow(backup, holder, *row);
+  BackupRows::Block& block = *backup.rows.TakeBlock(*cursor);
+  if (request.is_block) return SendBlock(backup, holder, block);
+  SendBlockRow(
+      backup, holder,
+      *std::ranges::find(block.rows->GetRows(), request.token_index, &StoredRow::token_index));
+}
+
 void BackupSource::SendNextUnsentRow(Backup& backup, Holder& holder) {
   BackupRows::Cursor& cursor = holder.unsent_rows.value();
-  if (const ByteView message = backup.rows.TakeMessage(cursor); !message.empty()) {
-    const StoredRow row = Decode<BackupRow>(message.subspan(1)).row;
-    if (ContainsToken(holder.token_bitmap, row.token_index)) return;
-    UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
-    SendToHolder(backup, holder.machine, message, false);
+  if (!holder.resend_requests.empty()) {
+    ResendRows(backup, holder, holder.resend_requests.back());
+    holder.resend_requests.pop_back();
+  } else if (const std::optional<BackupRows::Row> row = backup.rows.TakeRow(cursor)) {
+    SendRow(backup, holder, *row);
   } else if (BackupRows::Block* block = backup.rows.TakeBlock(cursor)) {
     SendBlock(backup, holder, *block);
   } else {

@@ -44,6 +44,7 @@ class BackupSource {
   void HandleRegistryChanged();
   void HandleReply(MachineId sender, const BackupReply& reply);
   void HandleCredit(MachineId sender, const BackupCredit& credit);
+  void HandleResendRequest(MachineId sender, const BackupResendRequest& request);
   // Continues the copies on this machine's disk, if CanResumeLocalCopies.
   void Poll();
   [[nodiscard]] bool CanResumeLocalCopies() const;
@@ -70,7 +71,8 @@ class BackupSource {
     // number of further copies is logarithmic in the total wait.
     Duration previous_wait{};
     bool is_overdue = false;
-    std::optional<BackupRows::Cursor> unsent_rows;  // Set while rows wait for its window.
+    std::optional<BackupRows::Cursor> unsent_rows;     // Set while rows wait for its window.
+    std::vector<BackupResendRequest> resend_requests;  // Unserved ones imply `unsent_rows`.
     Bytes token_bitmap;              // Of the rows that it had at its latest kAccepted.
     std::uint64_t excess_bytes = 0;  // Of the rows that it got beyond a full window.
 
@@ -161,13 +163,18 @@ class BackupSource {
   [[nodiscard]] bool DeferRows(const Backup& backup, Holder& holder,
                                const BackupRows::Cursor& cursor);
   void UseWindow(Holder& holder, std::uint64_t byte_count);
+  // These three skip the rows in the holder's `token_bitmap`.
+  void SendRow(Backup& backup, Holder& holder, const BackupRows::Row& row);
+  void SendBlockRow(Backup& backup, Holder& holder, const StoredRow& row);
   void SendBlock(Backup& backup, Holder& holder, BackupRows::Block& block);
   // Sends the rows that `token_bitmap` lacks, or has them wait.
   void SendMissingRows(Backup& backup, Holder& holder, ByteView token_bitmap);
   // Sends the rows that wait for `machine` until its window is full. The jobs take turns, each with
   // its oldest backup.
   void SendUnsentRows(MachineId machine);
-  // Advances `holder.unsent_rows` by one row or block, or resets it at the end.
+  void ResendRows(Backup& backup, Holder& holder, const BackupResendRequest& request);
+  // Serves a resend request, or else advances `holder.unsent_rows` by one row or block, or resets
+  // it at the end.
   void SendNextUnsentRow(Backup& backup, Holder& holder);
   void EndBackup(const CallId& call, const Outcome* known_outcome);
 

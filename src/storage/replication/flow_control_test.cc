@@ -178,6 +178,28 @@ TEST_P(FlowControlTest, BackupOfAnotherJobDoesNotWaitForALargeOne) {
   }
 }
 
+// After an epoch, the rows of a block are sent and dropped separately.
+TEST_P(FlowControlTest, CopyPassesARelayThatDropsRowsWithFewRepetitions) {
+  for (const bool begins_epoch : {false, true}) {
+    TestStoreCluster cluster(MakeConfig("2x1x1"));
+    const CallId call = cluster.GetNextCall(cluster.CreateJob());
+    cluster.BeginResults(call, 0, kRowCount);
+    cluster.Run({});
+    MemoryDisk& disk = cluster.machines[1].disk;
+    disk.SetStalled(true);
+    AppendRows(cluster, call, 0, kRowCount);
+    const std::size_t sent_bytes = CountSentBytes(cluster);
+    cluster.relay_limit_bytes = begins_epoch ? 1 : kSlackBytes;
+    disk.SetStalled(false);
+    if (begins_epoch) cluster.BeginEpoch();
+    cluster.Run(seconds(1));
+    const std::size_t missing_bytes = std::size_t{kRowCount} * 2 * kHiddenSize - sent_bytes;
+    EXPECT_GT(CountSentBytes(cluster) - sent_bytes, missing_bytes + kBackupWindowBytes / 2);
+    EXPECT_LT(CountSentBytes(cluster) - sent_bytes, 2 * missing_bytes + kBackupWindowBytes);
+    ExpectCommit(cluster, call, 1, kRowCount);
+  }
+}
+
 TEST_P(FlowControlTest, RepairPausesWhileItsTargetCreatesAFile) {
   TestStoreCluster cluster(MakeConfig("3x1x1"));
   const CallId call = cluster.GetNextCall(cluster.CreateJob());
@@ -197,6 +219,24 @@ TEST_P(FlowControlTest, RepairPausesWhileItsTargetCreatesAFile) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RowsAndBlocks, FlowControlTest, testing::Bool());
+
+TEST(BackupWindowTest, RowThatHasWaitedTakesItsPathOnlyInTheEpochOfThatPath) {
+  for (const bool begins_epoch : {false, true}) {
+    ClusterConfig config = MakeTestConfig("2x1x1");
+    config.hidden_size = kHiddenSize;
+    config.compresses_rows = false;
+    TestStoreCluster cluster(config);
+    const CallId call = cluster.GetNextCall(cluster.CreateJob());
+    cluster.BeginResults(call, 0, kRowCount / 2);
+    const Bytes row(2 * kHiddenSize, 7);
+    for (std::uint32_t index = 0; index < kRowCount / 2; ++index)
+      cluster.machines[0].store->AppendResult(call, {index, 0, row}, {std::vector<Port>{0}});
+    if (begins_epoch) cluster.BeginEpoch();
+    cluster.Run(seconds(1));
+    EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+    EXPECT_EQ(cluster.routed_backup_bytes / kSlackBytes, begins_epoch ? 16U : 32U);
+  }
+}
 
 TEST(StalledDiskTest, LateSyncOfAnotherDiskDelaysOneStep) {
   TestStoreCluster cluster(MakeTestConfig("3x1x1"));

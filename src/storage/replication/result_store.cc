@@ -120,6 +120,10 @@ class ReplicatedResultStore final : public ResultStore {
       HandleMessage(sender, Encode(BackupRow::kType, BackupRow{block.id, block.row_count, row}));
   }
 
+  void HandleBackupDrop(Epoch epoch, MachineId sender, const BackupDrop& drop) override {
+    if (epoch == peers_.GetEpoch()) HandleMessage(sender, Encode(BackupDrop::kType, drop));
+  }
+
   void HandleArchiveResponse(const EtcdResponse& response) override {
     archive_.HandleResponse(response);
     ActivateEpoch();
@@ -482,6 +486,10 @@ class ReplicatedResultStore final : public ResultStore {
         return outcome_finder_.HandleRequest(sender, reader.Take<LookupRequest>());
       case StorageMessageType::kLookupReply:
         return outcome_finder_.HandleReply(reader.Take<LookupReply>());
+      case StorageMessageType::kBackupDrop:
+        return holder_.HandleDrop(sender, reader.Take<BackupDrop>());
+      case StorageMessageType::kBackupResendRequest:
+        return source_.HandleResendRequest(sender, reader.Take<BackupResendRequest>());
       case StorageMessageType::kBackupCredit:
         return source_.HandleCredit(sender, reader.Take<BackupCredit>());
       case StorageMessageType::kBackupReply:

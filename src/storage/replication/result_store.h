@@ -29,6 +29,7 @@ class ResultStore : public ResultWriter {
   // Like HandleMessage, for a block that has reached a plane in `epoch`. The store becomes the only
   // user of its rows.
   virtual void HandleBackupBlock(Epoch epoch, MachineId sender, const BackupBlock& block) = 0;
+  virtual void HandleBackupDrop(Epoch epoch, MachineId sender, const BackupDrop& drop) = 0;
 
   // Starts an epoch in which this machine is a member. All messages in flight are lost and all
   // confirmations are void. Nothing is sealed or answered until the registry has reached `epoch`,

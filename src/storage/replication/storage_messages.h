@@ -26,6 +26,9 @@ enum class StorageMessageType : std::uint8_t {
   kLookupReply,
   kBackupProbe,
   kBackupCredit,
+  kBackupBlock,  // Only between data threads.
+  kBackupDrop,
+  kBackupResendRequest,
   // All others.
   kReply = 32,
   kReceiptNotice,
@@ -81,10 +84,30 @@ struct ResultBlock {
 // Rows that pass between the data threads of two machines. On their connections, its fields are
 // followed by the block's records.
 struct BackupBlock {
+  static constexpr auto kType = StorageMessageType::kBackupBlock;
   BackupId id;
   std::uint32_t row_count = 0;  // Of the whole backup.
   std::shared_ptr<RowBlock> rows;
-  HULMESH_FIELDS(id, row_count)
+  std::uint32_t first_token_index = 0;
+  HULMESH_FIELDS(id, row_count, first_token_index)
+};
+
+// From a holder, for a row or a block that a relay has dropped.
+struct BackupResendRequest {
+  static constexpr auto kType = StorageMessageType::kBackupResendRequest;
+  BackupId id;
+  std::uint32_t token_index = 0;
+  bool is_block = false;  // The request is for all rows of the token's block.
+  HULMESH_FIELDS(id, token_index, is_block)
+};
+
+// A relay without memory sends this on to the holder instead of a row or a block. It waits in the
+// same queue, so the source does not send again before that queue has drained.
+struct BackupDrop {
+  static constexpr auto kType = StorageMessageType::kBackupDrop;
+  BackupResendRequest request;
+  std::uint64_t byte_count = 0;  // As counted for kBackupWindowBytes.
+  HULMESH_FIELDS(request, byte_count)
 };
 
 // May overtake rows. Answered with kConfirmed.
@@ -111,7 +134,8 @@ struct BackupInquiry {
 // for all its backups. A row counts with the size of its record in the result log.
 inline constexpr std::uint64_t kBackupWindowBytes = 16 << 20;
 
-// From a holder whose disk has no backlog, for rows that it has stored or discarded.
+// From a holder whose disk has no backlog, for rows that it has stored or discarded. That for
+// dropped rows comes only with later rows, so the window shrinks to what the relays take.
 struct BackupCredit {
   static constexpr auto kType = StorageMessageType::kBackupCredit;
   std::uint64_t byte_count = 0;

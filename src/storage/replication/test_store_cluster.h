@@ -9,6 +9,7 @@
 #include <random>
 #include <set>
 
+#include "storage/replication/backup_drop.h"
 #include "storage/replication/result_store.h"
 #include "storage/store/memory_disk.h"
 #include "topology/topology_builders.h"
@@ -55,13 +56,14 @@ class TestStoreCluster {
       cluster_.messages_.push_back({id_, destination, {message.begin(), message.end()}});
       if (priority != StoragePriority::kControl) cluster_.bulk_bytes += message.size();
     }
-    void SendBackup(JobId job, MachineId destination, std::span<const Port> /*path*/,
+    void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
                     ByteView message) override {
       auto& messages = cluster_.messages_;
       const std::size_t index = cluster_.random() % (messages.size() + 1);
       messages.insert(messages.begin() + static_cast<std::ptrdiff_t>(index),
                       {id_, destination, {message.begin(), message.end()}});
       cluster_.backup_bytes += message.size();
+      if (!path.empty()) cluster_.routed_backup_bytes += message.size();
       cluster_.backup_jobs.insert(job);
     }
     void SendBackupBlock(int /*shard_index*/, MachineId destination, std::span<const Port> path,
@@ -273,7 +275,9 @@ class TestStoreCluster {
   // Delivers the messages that are in flight. Returns false if nothing was due.
   bool RunRound() {
     bool has_run = DeliverDirectCalls() || !messages_.empty();
-    for (const Message& message : std::exchange(messages_, {})) {
+    std::size_t relayed_bytes = 0;
+    for (Message& message : std::exchange(messages_, {})) {
+      if (relay_limit_bytes) RelayMessage(message, relayed_bytes);
       if (const auto& store = machines[message.destination].store) {
         if (message.block.rows) {
           store->HandleBackupBlock(registry.epoch, message.sender, message.block);
@@ -356,6 +360,8 @@ class TestStoreCluster {
   bool is_etcd_reachable = true;
   MachineSet drained_machines;  // From the next epoch on.
   std::size_t backup_bytes = 0;
+  std::size_t routed_backup_bytes = 0;           // Those of `backup_bytes` that had a path.
+  std::optional<std::size_t> relay_limit_bytes;  // Further rows of the same round are dropped.
   std::vector<std::vector<Port>> block_paths;
   std::set<JobId> backup_jobs;
   std::size_t bulk_bytes = 0;
@@ -373,6 +379,20 @@ class TestStoreCluster {
     Bytes bytes;
     BackupBlock block;
   };
+
+  void RelayMessage(Message& message, std::size_t& relayed_bytes) const {
+    const Bytes bytes = message.block.rows
+                            ? ConcatenateBytes({{Encode(BackupBlock::kType, message.block),
+                                                 message.block.rows->GetRecords()}})
+                            : message.bytes;
+    Bytes replacement = RemoveBackupRows(bytes);
+    if (replacement.empty()) return;
+    if (relayed_bytes < relay_limit_bytes) {
+      relayed_bytes += bytes.size();
+    } else {
+      message = {message.sender, message.destination, std::move(replacement)};
+    }
+  }
 
   struct DirectCall {
     MachineId sender = 0;
