@@ -55,6 +55,7 @@ struct Settings {
   std::optional<int> token_count;
   int first_seed = 1;
   int seed_count = 1;
+  int job_count = 1;
   std::optional<std::size_t> step_count;  // By default 4, or the whole trace.
   double hop_milliseconds = 1.5;
   double skew_milliseconds = 0;
@@ -199,6 +200,7 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
   };
   StepAccounting accounting(config, {.hop_latency = convert_milliseconds(settings.hop_milliseconds),
                                      .start_skew = convert_milliseconds(settings.skew_milliseconds),
+                                     .job_count = settings.job_count,
                                      .routing = settings.options});
   FaultState faults(config.topology);
   std::vector<StepResult> results(step_count);
@@ -332,6 +334,7 @@ int main(int argc, char** argv) try {
   app.add_option("--tokens", settings.token_count);
   app.add_option("--first-seed", settings.first_seed);
   app.add_option("--seeds", settings.seed_count);
+  app.add_option("--jobs", settings.job_count);
   app.add_option("--steps", settings.step_count);
   app.add_option("--hop-ms", settings.hop_milliseconds, "Latency of a routing message on one hop");
   app.add_option("--skew-ms", settings.skew_milliseconds, "Time within which the sources start");

@@ -24,7 +24,7 @@ ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard
       write_to_client_(std::move(write_to_client)),
       now_(now),
       transport_(config_, machine, *this),
-      router_(MakeRouter(config_, machine)),
+      router_(MakeRouter(config_, machine, {}, shard_index)),
       shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_,
               config.data_thread_count}),
       held_frame_limit_(memory, now_, plane_count_ * kPortCount) {}

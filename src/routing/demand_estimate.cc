@@ -24,11 +24,13 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
   const std::size_t top_k = context_.config.top_k;
   std::vector<float> copy_counts(context_.config.expert_count);
   std::array<MachineId, kMaxTopK> reached_hosts{};
+  CandidateHosts candidates(*context_.graph, request);
   for (std::size_t token = 0; token < token_count; ++token) {
     std::size_t reached_count = 0;
     for (const ExpertId expert : request.expert_ids.subspan(token * top_k, top_k)) {
       if (expert == kNoExpert) continue;
-      const std::span<const MachineId> hosts = request.placement->GetHosts(request.layer, expert);
+      const std::span<const MachineId> hosts = candidates.ListHosts(expert);
+      if (hosts.empty()) continue;
       // The token needs no copy for a replica on its source or on a machine that it reaches anyway.
       const MachineId host =
           hosts[static_cast<std::uint32_t>(token) % static_cast<std::uint32_t>(hosts.size())];
@@ -47,7 +49,7 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
   }
   for (int expert = 0; expert < context_.config.expert_count; ++expert) {
     if (copy_counts[expert] == 0) continue;
-    const std::span<const MachineId> hosts = request.placement->GetHosts(request.layer, expert);
+    const std::span<const MachineId> hosts = candidates.ListHosts(static_cast<ExpertId>(expert));
     const float share = weight / static_cast<float>(hosts.size());
     for (const MachineId host : hosts) {
       counts_[host] += copy_counts[expert] * share;

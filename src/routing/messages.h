@@ -2,11 +2,13 @@
 
 #include <vector>
 
+#include "base/machine_ranges.h"
 #include "routing/router.h"
 
 // The messages between routers, on the edges of the spanning tree. A source with a long step sends
 // a Request up, with a sample of its tokens. The root sends PriceUpdates down, and each machine
-// answers each with one Report, when it has those of its children.
+// answers each with one Report, when it has those of its children. These messages form a *round*,
+// which all concurrent steps of a layer share. LayerPrices are for the layer's later steps.
 namespace hulmesh {
 
 inline constexpr std::uint32_t kMaxPriceUpdatesInFlight = 4;
@@ -14,7 +16,7 @@ inline constexpr std::uint32_t kMaxPriceUpdatesInFlight = 4;
 inline constexpr std::uint32_t kCountedPriceUpdateCount = 8;
 static_assert(kCountedPriceUpdateCount >= kMaxPriceUpdatesInFlight + 2);
 
-enum class MessageType : std::uint8_t { kRequest, kPriceUpdate, kReport };
+enum class MessageType : std::uint8_t { kRequest, kPriceUpdate, kReport, kLayerPrices };
 
 // Some random tokens of one source's batch.
 struct SourceSample {
@@ -25,20 +27,46 @@ struct SourceSample {
   Bytes expert_ids;  // A result of PackIntegers for [token_count, top_k].
   // The batch is under half of the source's step, after a fault. Its demand is not typical.
   bool is_remainder = false;
-  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids, is_remainder)
+  bool is_small = false;       // As PacedBatch::IsSmall.
+  float mean_token_count = 0;  // Of the source's recent batches, in all layers and jobs.
+  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids, is_remainder,
+                 is_small, mean_token_count)
 };
 
+// The samples of batches that may use the same hosts.
+struct SampleGroup {
+  std::uint64_t model_hash = 0;
+  MachineRanges avoided_hosts;  // As in BatchRequest.
+  std::vector<SourceSample> samples;
+  HULMESH_FIELDS(model_hash, avoided_hosts, samples)
+};
+
+// Moves the samples of `added` to the equal groups of `groups`.
+inline void MergeSampleGroups(std::vector<SampleGroup> added, std::vector<SampleGroup>& groups) {
+  for (SampleGroup& group : added) {
+    const auto found = std::ranges::find_if(groups, [&](const SampleGroup& other) {
+      return other.model_hash == group.model_hash && other.avoided_hosts == group.avoided_hosts;
+    });
+    if (found == groups.end()) {
+      groups.push_back(std::move(group));
+    } else {
+      std::ranges::move(group.samples, std::back_inserter(found->samples));
+    }
+  }
+}
+
 struct Request {
-  RoutingStepId step;
   std::uint16_t layer = 0;
   bool is_two_call = false;
   // The source has sent its tokens at once, and only the layer's later steps would gain. Any
-  // machine may drop such a request.
+  // machine may drop such a request. It has no samples.
   bool is_optional = false;
-  std::uint16_t source_count = 0;  // The ranks of the step.
-  // Of the subtree's batches that have begun since the last one.
-  std::vector<SourceSample> samples;
-  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples)
+  bool lacks_prices = false;       // The source has no prices that suit the layer's demand.
+  std::uint16_t source_count = 0;  // The ranks of all running jobs.
+  // Both are those of the subtree's batches that have begun since its last request.
+  std::vector<RoutingStepId> steps;
+  std::vector<SampleGroup> sample_groups;
+  HULMESH_FIELDS(layer, is_two_call, is_optional, lacks_prices, source_count, steps, sample_groups)
 };
 
 // When a source sends the tokens that are not due yet.
@@ -50,33 +78,42 @@ struct SendSchedule {
   HULMESH_FIELDS(released_share, timeout_seconds, remaining_seconds, expected_seconds)
 };
 
+// How sources start the next step.
+struct StartPace {
+  float min_seconds = 0;   // The least time over which they spread it until a price update.
+  bool is_skewed = false;  // The mean link allows the load promise.
+  HULMESH_FIELDS(min_seconds, is_skewed)
+};
+
 struct PriceUpdate {
-  RoutingStepId step;
   std::uint16_t layer = 0;
-  // Consecutive within a step. If a step's price updates start again, they have higher numbers.
-  std::uint32_t number = 0;
+  std::uint32_t number = 0;              // Consecutive within a round. A later one has higher ones.
   bool is_last = false;                  // The last price update gets no report.
+  std::vector<RoutingStepId> new_steps;  // Have joined the round since the previous price update.
   std::optional<SendSchedule> schedule;  // Empty while the root has no estimate.
-  // Empty, or results of EncodeLinkPenalties: for the step's next tokens, and for the layer's next
-  // step.
-  Bytes link_penalties;
-  Bytes layer_penalties;
-  // In the last price update: the least time over which sources spread the layer's next step until
-  // a price update.
-  float start_seconds = 0;
-  // In the last price update: the time of the busiest link over the tokens of the mean source.
-  float seconds_per_token = 0;
-  bool is_skewed = false;  // In the last price update: the mean link allows the load promise.
-  HULMESH_FIELDS(step, layer, number, is_last, schedule, link_penalties, layer_penalties,
-                 start_seconds, seconds_per_token, is_skewed)
+  Bytes link_penalties;  // Empty, or a result of EncodeLinkPenalties for the next tokens.
+  std::optional<StartPace> start_pace;  // Only in the last price update.
+  bool are_jobs_concurrent = false;     // In the last one, as LayerPricer::AreJobsConcurrent.
+  HULMESH_FIELDS(layer, number, is_last, new_steps, schedule, link_penalties, start_pace,
+                 are_jobs_concurrent)
 };
 
 // What has happened in a subtree since its last report.
 struct Report {
-  RoutingStepId step;
+  std::uint16_t layer = 0;
   std::uint32_t price_update = 0;
   Bytes counters;  // A result of PackIntegers for the values of CounterLayout.
-  HULMESH_FIELDS(step, price_update, counters)
+  std::vector<SampleGroup> sample_groups;  // Of the batches that were sent at once.
+  HULMESH_FIELDS(layer, price_update, counters, sample_groups)
+};
+
+// The prices of a layer's whole demand.
+struct LayerPrices {
+  std::uint16_t layer = 0;
+  Bytes link_penalties;         // A result of EncodeLinkPenalties.
+  MachineRanges sources;        // Of that demand.
+  float seconds_per_token = 0;  // The time of the busiest link over the tokens of the mean source.
+  HULMESH_FIELDS(layer, link_penalties, sources, seconds_per_token)
 };
 
 // The indexes of the counters of a Report.

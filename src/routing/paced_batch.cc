@@ -78,26 +78,24 @@ PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, Batch
 }
 
 PacedBatch::~PacedBatch() {
-  if (on_destruction_) on_destruction_();
+  if (const std::function<void()> callback = std::exchange(on_destruction_, {})) callback();
 }
 
-SourceSample PacedBatch::MakeSample(std::size_t quota) const {
+SampleGroup PacedBatch::MakeSample(std::size_t quota) const {
   const std::size_t top_k = context_.config.top_k;
   std::vector<std::int32_t> expert_ids;
   for (const std::size_t token : std::span(tokens_).last(std::min(quota, GetUnsentCount()))) {
     std::ranges::copy(request_.expert_ids.subspan(token * top_k, top_k),
                       std::back_inserter(expert_ids));
   }
-  return {context_.machine,
-          static_cast<std::uint32_t>(GetUnsentCount()),
-          {request_.backup_holders.begin(), request_.backup_holders.end()},
-          static_cast<std::uint16_t>(expert_ids.size() / top_k),
-          PackIntegers(expert_ids)};
-}
-
-void PacedBatch::Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction) {
-  relay_ = std::move(relay);
-  on_destruction_ = std::move(on_destruction);
+  return {request_.model_hash,
+          MachineRanges(request_.avoided_hosts),
+          {{.source = context_.machine,
+            .batch_token_count = static_cast<std::uint32_t>(GetUnsentCount()),
+            .backup_holders{request_.backup_holders.begin(), request_.backup_holders.end()},
+            .token_count = static_cast<std::uint16_t>(expert_ids.size() / top_k),
+            .expert_ids = PackIntegers(expert_ids),
+            .is_small = IsSmall()}}};
 }
 
 void PacedBatch::SetBusiestLinkTime(Duration time) {
@@ -197,9 +195,10 @@ std::vector<Cost> PacedBatch::RotateHostPorts(std::span<const Cost> link_costs) 
   const std::size_t top_k = context_.config.top_k;
   std::vector<Cost> costs(link_costs.begin(), link_costs.end());
   use_counts_.resize(costs.size());
+  CandidateHosts candidates(graph, request_);
   for (const ExpertId expert : request_.expert_ids.subspan(tokens_[sent_count_] * top_k, top_k)) {
     if (expert == kNoExpert) continue;
-    const std::span<const MachineId> hosts = request_.placement->GetHosts(request_.layer, expert);
+    const std::span<const MachineId> hosts = candidates.ListHosts(expert);
     // Equal shares suit only equal links, and the added costs would bias the choice of a replica.
     if (hosts.size() != 1 || graph.GetPortCapacity(hosts[0]) < kPortCount) continue;
     const auto get_edge = [&](int port) {
@@ -209,7 +208,7 @@ std::vector<Cost> PacedBatch::RotateHostPorts(std::span<const Cost> link_costs) 
     for (int port = 0; port < kPortCount; ++port)
       min_cost = std::min<int>(min_cost, link_costs[get_edge(port)]);
     if (min_cost < kMinHotEdgeCost) continue;
-    const double offset = context_.machine * std::numbers::phi + hosts[0] * std::numbers::sqrt2;
+    const double offset = context_.seed * std::numbers::phi + hosts[0] * std::numbers::sqrt2;
     const auto shift = static_cast<int>(kPortCount * std::fmod(offset, 1));
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId edge = get_edge(port);

@@ -26,7 +26,7 @@ class CostCache {
 // demand, and routes each block on the latest prices when it is due.
 class PacedBatch final : public BatchRouter {
  public:
-  // A batch of at most this many tokens is limited by latency. It is sent on shallow trees.
+  // A rank's batch of at most this many tokens is limited by latency. It is sent on shallow trees.
   static constexpr std::size_t kSmallBatchTokenCount = 8;
 
   // Returns the depth weight of the trees of such a batch.
@@ -42,17 +42,23 @@ class PacedBatch final : public BatchRouter {
   void RouteNextToken(Time now, TokenRoute& route) override;
   [[nodiscard]] Duration GetExpectedDuration() const override { return expected_duration_; }
 
-  [[nodiscard]] bool IsSmall() const { return tokens_.size() <= kSmallBatchTokenCount; }
+  // True if the rank's whole batch is, with its parts on other data threads.
+  [[nodiscard]] bool IsSmall() const {
+    return tokens_.size() + request_.other_token_count <= kSmallBatchTokenCount;
+  }
   [[nodiscard]] std::size_t GetUnsentCount() const { return tokens_.size() - sent_count_; }
-  // Returns up to `quota` of the unsent tokens.
-  [[nodiscard]] SourceSample MakeSample(std::size_t quota) const;
+  // Returns one sample, with up to `quota` of the unsent tokens.
+  [[nodiscard]] SampleGroup MakeSample(std::size_t quota) const;
   // Sets the link penalties that apply until a relay has any.
   void SetLinkPenalties(std::shared_ptr<const Bytes> link_penalties) {
     initial_penalties_ = std::move(link_penalties);
   }
-  // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
-  // `on_destruction`.
-  void Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction);
+  // Makes the batch follow the prices of `relay` and count its routes there.
+  void SetRelay(std::shared_ptr<StepRelay> relay) { relay_ = std::move(relay); }
+  // The destructor calls `callback`, unless it is empty.
+  void SetDestructionCallback(std::function<void()> callback) {
+    on_destruction_ = std::move(callback);
+  }
   // Selects the shape of the trees for a step whose busiest link needs `time`.
   void SetBusiestLinkTime(Duration time);
   void SetSchedule(Time now, const SendSchedule& schedule);

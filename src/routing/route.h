@@ -42,11 +42,15 @@ struct BatchRequest {
   std::span<const MachineId> pinned_hosts;
   // Empty, or [token_count, top_k]: the hosts that must not serve a slot.
   std::span<const MachineSet> excluded_hosts;
-  // Machines whose worker seems unavailable. One serves a slot only if no other host can.
+  // Machines whose worker seems unavailable, or has another model. One serves a slot only if no
+  // other host can.
   MachineSet avoided_hosts;
   std::span<const MachineId> backup_holders;  // Without the source.
   int source_count = 0;  // The ranks that take part in the step; 0 means all members.
   std::uint32_t first_token_count = 0;  // The tokens below this index are sent before the others.
+  int other_source_count = 0;           // The ranks of all other running jobs.
+  std::uint32_t other_token_count = 0;  // The rank's tokens of this step on other data threads.
+  std::uint64_t model_hash = 0;
 };
 
 // The part of a route below one link.

@@ -49,6 +49,22 @@ std::vector<std::uint16_t> DrawNoise(int link_id_count, float deviation, SplitMi
 
 }  // namespace
 
+CandidateHosts::CandidateHosts(const LinkGraph& graph, const BatchRequest& request)
+    : graph_(graph),
+      request_{.layer = request.layer,
+               .placement = request.placement,
+               .avoided_hosts = request.avoided_hosts},
+      is_unrestricted_(request.avoided_hosts.IsEmpty() &&
+                       graph.GetMemberCount() == graph.GetMachineCount()) {}
+
+std::span<const MachineId> CandidateHosts::FilterHosts(ExpertId expert) {
+  hosts_.clear();
+  request_.expert_ids = {&expert, 1};
+  VisitCandidateHosts(graph_, request_, 0, [&](MachineId host) { hosts_.push_back(host); });
+  request_.expert_ids = {};
+  return hosts_;
+}
+
 RouteBuilder::RouteBuilder(const ClusterConfig& config, const RoutingOptions& options,
                            std::uint64_t seed)
     : config_(config),

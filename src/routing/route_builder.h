@@ -42,6 +42,28 @@ int VisitCandidateHosts(const LinkGraph& graph, const BatchRequest& request, std
   return count;
 }
 
+// The hosts that may serve each expert for the tokens of a request without pinned or excluded
+// hosts. Estimates use it, so that they assume the hosts that the routes take.
+class CandidateHosts {
+ public:
+  // Keeps no reference to `request`. `graph` must outlive this object.
+  CandidateHosts(const LinkGraph& graph, const BatchRequest& request);
+
+  // Returns an ascending list, which is valid until the next call.
+  [[nodiscard]] std::span<const MachineId> ListHosts(ExpertId expert) {
+    return is_unrestricted_ ? request_.placement->GetHosts(request_.layer, expert)
+                            : FilterHosts(expert);
+  }
+
+ private:
+  std::span<const MachineId> FilterHosts(ExpertId expert);
+
+  const LinkGraph& graph_;
+  BatchRequest request_;
+  const bool is_unrestricted_;
+  std::vector<MachineId> hosts_;
+};
+
 // Turns link costs into the routes of `config.policy`. Sources, the root's solver and the offline
 // optimizer all use it.
 //

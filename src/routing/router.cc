@@ -6,9 +6,9 @@
 #include <map>
 
 #include "routing/integer_packing.h"
+#include "routing/layer_pricer.h"
+#include "routing/layer_round.h"
 #include "routing/link_prices.h"
-#include "routing/paced_batch.h"
-#include "routing/step_controller.h"
 
 namespace hulmesh {
 namespace {
@@ -32,11 +32,9 @@ constexpr int kMinMessageCount = 3;
 constexpr int kMinStepMessageCount = 10;
 // Short steps get price updates, which update their layer's prices, after this time without any.
 constexpr Duration kRefreshInterval = 200ms;
-// A source keeps the counts of a short step for that long, in case another source has asked.
-constexpr Duration kShortStepLifetime = 500ms;
-
-// A report waits this long for the caller to send the tokens that its price update has released.
-constexpr Duration kMaxReportDelay = 2ms;
+// A source's mean batch size covers this many batches, or this many of each layer.
+constexpr int kMinAveragedBatchCount = 8;
+constexpr int kAveragedPassCount = 4;
 
 // A holder loses its rank only if its path costs this many times the best one, with and without
 // prices. The backups themselves raise their path's price up to eightfold, and a change of holder
@@ -59,20 +57,21 @@ double ComputeMovedShare(const Placement& previous, const Placement& next, int l
 
 class TreeRouter final : public Router {
  public:
-  TreeRouter(const ClusterConfig& config, MachineId machine, const RoutingOptions& options)
-      : context_(config, machine, options), layers_(config.layer_count) {}
+  TreeRouter(const ClusterConfig& config, MachineId machine, const RoutingOptions& options,
+             int plane_index)
+      : context_(config, machine, options, plane_index),
+        layers_(config.layer_count),
+        pricer_(context_) {}
 
   void BeginEpoch(const NetworkView& view, const TreePosition& position) override {
     position_ = position;
     messages_.clear();
     context_.graph.reset();
+    pricer_.HandleEpoch(!position.parent_port);
     SetView(view);
-    for (auto& [id, step] : steps_) {
-      step.controller.reset();
-      step.relay->Reset();
-      step.samples.clear();
-      if (step.batch == nullptr || step.batch->GetUnsentCount() == 0) continue;
-      AnnounceBatch(step);
+    for (auto& [layer, round] : rounds_) {
+      round.controller.reset();
+      round.state.Restart();
     }
   }
 
@@ -81,72 +80,77 @@ class TreeRouter final : public Router {
     NetworkView priced_view = view;
     unresponsive_links_ = std::exchange(priced_view.unresponsive_links, {});
     retry_graph_.reset();
-    if (!context_.graph || context_.graph->GetView() != priced_view)
-      context_.graph = LinkGraph::MakeShared(context_.config.topology, priced_view);
+    if (context_.graph && context_.graph->GetView() == priced_view) return;
+    context_.graph = LinkGraph::MakeShared(context_.config.topology, priced_view);
+    pricer_.HandleGraphChange();
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
     const auto previous = std::exchange(context_.placement, std::move(placement));
     for (int layer = 0; previous && layer < std::ssize(layers_); ++layer) {
       const double moved_share = ComputeMovedShare(*previous, *context_.placement, layer);
-      LayerLevels& levels = layers_[layer].levels;
-      if (moved_share == 0 && levels.placement == previous) levels.placement = context_.placement;
+      if (moved_share == 0) {
+        pricer_.HandleUnmovedExperts(layer, previous);
+        continue;
+      }
+      pricer_.HandleMovedExperts(layer, moved_share > kMaxMovedShare);
       if (moved_share <= kMaxMovedShare) continue;
       layers_[layer] = {};
       context_.is_latest_step_skewed = true;
-      for (auto& [id, step] : steps_) step.has_old_placement |= step.request.layer == layer;
+      if (const auto round = rounds_.find(layer); round != rounds_.end())
+        round->second.has_old_placement = round->second.state.IsActive();
     }
   }
 
   void HandleMessage(Port port, ByteView content, Time now) override {
     const auto type = Reader(content).Take<MessageType>();
-    const bool is_from_parent = port == position_.parent_port;
+    const bool is_downward = type == MessageType::kPriceUpdate || type == MessageType::kLayerPrices;
     Require<CorruptData>(
-        type <= MessageType::kReport && (type == MessageType::kPriceUpdate) == is_from_parent,
+        type <= MessageType::kLayerPrices && is_downward == (port == position_.parent_port),
         "unexpected routing message of type={} on port={}", static_cast<int>(type), port);
     content = content.subspan(sizeof(type));
     if (type == MessageType::kRequest) {
-      auto request = Decode<Request>(content);
-      RequireLayer(request.layer);
-      HandleRequest(std::move(request), now);
+      HandleRequest(DecodeMessage<Request>(content), now);
+    } else if (type == MessageType::kReport) {
+      HandleReport(port, DecodeMessage<Report>(content), now);
     } else if (type == MessageType::kPriceUpdate) {
-      const auto price_update = Decode<PriceUpdate>(content);
-      RequireLayer(price_update.layer);
+      const auto price_update = DecodeMessage<PriceUpdate>(content);
       ValidatePackedIntegers(price_update.link_penalties, context_.GetLinkIdCount());
-      ValidatePackedIntegers(price_update.layer_penalties, context_.GetLinkIdCount());
       HandlePriceUpdate(price_update, now);
     } else {
-      auto report = Decode<Report>(content);
-      const auto step = steps_.find(report.step);
-      if (step == steps_.end()) return;
-      step->second.relay->HandleReport(port, std::move(report));
+      const auto prices = DecodeMessage<LayerPrices>(content);
+      ValidatePackedIntegers(prices.link_penalties, context_.GetLinkIdCount());
+      HandleLayerPrices(prices);
     }
   }
 
   Time Poll(Time now, const std::array<LinkUsage, kPortCount>& links) override {
     Time deadline = kNever;
-    for (auto entry = steps_.begin(); entry != steps_.end();) {
-      Step& step = entry->second;
-      if (step.is_urgent) SendSamples(step, now);
-      if (step.batch != nullptr && step.batch->GetNextSendTime() <= now &&
-          now < step.price_update_time + kMaxReportDelay) {
-        deadline = std::min(deadline, step.price_update_time + kMaxReportDelay);
+    bool is_solving = false;
+    for (auto entry = rounds_.begin(); entry != rounds_.end();) {
+      Round& round = entry->second;
+      if (std::optional<Request> request = round.state.TakeRequest()) PassRequest(*request, now);
+      if (const Time report_time = round.state.GetReportTime(now); report_time > now) {
+        deadline = std::min(deadline, report_time);
       } else {
-        SendReports(step, now, links);
+        SendReports(entry->first, round, now, links);
       }
-      if (step.controller) {
-        if (const std::optional<PriceUpdate> price_update = step.controller->Poll(now)) {
-          if (price_update->is_last) step.controller.reset();
-          HandlePriceUpdate(*price_update, now);
+      if (round.controller) {
+        if (const std::optional<PriceUpdate> price_update = round.controller->Poll(now)) {
+          PublishPriceUpdate(round, *price_update, now);
           deadline = now;
         }
       }
-      if (step.controller) deadline = std::min(deadline, step.controller->GetNextDeadline());
-      const bool is_needed =
-          step.batch != nullptr || step.relay->IsActive() || now < step.expiry_time;
-      entry = is_needed ? std::next(entry) : steps_.erase(entry);
+      if (round.controller) {
+        deadline = std::min(deadline, round.controller->GetNextDeadline());
+        is_solving |= round.controller->IsSolving();
+      }
+      const bool is_needed = round.controller || round.state.IsNeeded(now);
+      entry = is_needed ? std::next(entry) : rounds_.erase(entry);
     }
-    return deadline;
+    if (is_solving) return deadline;
+    if (const std::optional<LayerPrices> prices = pricer_.Poll(now)) HandleLayerPrices(*prices);
+    return std::min(deadline, std::max(now, pricer_.GetNextDeadline()));
   }
 
   std::vector<RouterMessage> TakeMessages() override { return std::exchange(messages_, {}); }
@@ -158,57 +162,56 @@ class TreeRouter final : public Router {
     ValidateRequest(request);
     begun_step_ = id;
     auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
+    const std::size_t token_count = batch->GetUnsentCount();
+    if (token_count == 0) return batch;
     Layer& layer = layers_[request.layer];
-    if (std::exchange(layer.begun_step, id) != id)
-      layer.begun_token_count = batch->GetUnsentCount();
-    const bool limits_link_load = IsAdaptive() && context_.config.link_bytes_per_second > 0;
-    if (batch->GetUnsentCount() == 0 || (batch->IsSmall() && !limits_link_load) ||
-        context_.graph->GetMemberCount() == 1) {
-      return batch;
+    if (std::exchange(layer.begun_step, id) != id || mean_token_count_ == 0) {
+      layer.begun_token_count = token_count;
+      AverageTokenCount(token_count);
     }
+    const bool limits_link_load = IsAdaptive() && context_.config.link_bytes_per_second > 0;
+    if ((batch->IsSmall() && !limits_link_load) || context_.graph->GetMemberCount() == 1)
+      return batch;
 
     context_.sizes.Update(traffic_);
-    // Until the root knows better, all sources are assumed to be like this one.
-    const int source_count =
-        request.source_count > 0 ? request.source_count : context_.graph->GetMemberCount();
-    DemandEstimate demand(context_);
-    demand.AddTokens(request, context_.machine, request.expert_ids.size() / context_.config.top_k,
-                     static_cast<float>(source_count), 1);
-    if (batch->IsSmall() &&
-        demand.GetMeanBytes(false) < kMinPricedTermCount * context_.sizes.GetTermBytes()) {
+    // Until the root knows better, the sources of all running jobs are assumed to be like this one.
+    const int member_count = context_.graph->GetMemberCount();
+    const int job_source_count = request.source_count > 0 ? request.source_count : member_count;
+    const int source_count = std::max(
+        job_source_count, std::min(member_count, job_source_count + request.other_source_count));
+    const DemandEstimate demand = EstimateDemand(request, source_count);
+    const double rank_ratio =
+        1 + static_cast<double>(request.other_token_count) / static_cast<double>(token_count);
+    if (batch->IsSmall() && rank_ratio * demand.GetMeanBytes(false) <
+                                kMinPricedTermCount * context_.sizes.GetTermBytes()) {
       return batch;
     }
-    const std::shared_ptr<const Bytes>& link_penalties = layer.link_penalties;
-    const std::vector earlier_machines =
-        std::exchange(layer.busy_machines, demand.ListBusyMachines());
-    const bool has_unpriced_host =
-        link_penalties &&
-        !std::ranges::binary_search(earlier_machines, demand.FindBusiestMachine()) &&
-        demand.HasUnpricedHost(
-            DecodeLinkPenalties(*link_penalties, *context_.graph, nullptr, request.layer));
-    // A source that finds such a host in each batch has a demand of its own.
-    const bool has_shifted =
-        !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
-    const bool has_prices = link_penalties && !has_shifted;
+    const bool has_prices = AcceptPrices(request.layer, demand, source_count);
     if (has_prices) {
-      batch->SetLinkPenalties(link_penalties);
+      batch->SetLinkPenalties(layer.link_penalties);
     } else if (IsAdaptive() && !batch->IsSmall()) {
       batch->SetLinkPenalties(std::make_shared<const Bytes>(
           EncodeLinkPenalties(demand.ComputeLinkPenalties(), *context_.graph)));
     }
-    const double peak_bytes = demand.GetPeakBytes(is_two_call);
+
+    // Other jobs may be in other layers, and then do not count for the pace.
+    const int paced_source_count = layer.are_jobs_concurrent ? source_count : job_source_count;
+    const DemandEstimate paced_demand =
+        paced_source_count == source_count ? demand : EstimateDemand(request, paced_source_count);
+    const double peak_bytes = paced_demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
     batch->SetBusiestLinkTime(expected_duration);
     // The peak of a small batch is mostly noise.
-    const double mean_bytes = demand.GetMeanBytes(is_two_call);
+    const double mean_bytes = paced_demand.GetMeanBytes(is_two_call);
     const double own_seconds =
         context_.ConvertToLinkSeconds(batch->IsSmall() ? mean_bytes : peak_bytes);
-    const double layer_seconds =
-        layer.seconds_per_token * static_cast<double>(batch->GetUnsentCount());
+    const double layer_seconds = layer.seconds_per_token * static_cast<double>(token_count) *
+                                 paced_source_count /
+                                 std::max(paced_source_count, layer.source_count);
     const bool is_optional =
         (own_seconds > kMaxOwnEstimateError * layer_seconds ? own_seconds : layer_seconds) <
         kMinGuidedSeconds;
-    const double control_bytes = kControlShare * peak_bytes;
+    const double control_bytes = kControlShare * demand.GetPeakBytes(is_two_call);
     control_budget_bytes_ += control_bytes;
     const double min_control_bytes = kMinMessageCount * context_.GetLinkIdCount();
     // Whatever this source concludes, it takes part in the price updates for which another one
@@ -216,31 +219,33 @@ class TreeRouter final : public Router {
     const bool is_paced = !is_optional && control_bytes >= min_control_bytes;
     const bool allows_price_updates =
         control_bytes >= min_control_bytes ||
-        mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
+        demand.GetMeanBytes(is_two_call) >= kMinStepMessageCount * context_.GetLinkIdCount();
     // A short step gets no feedback, so a new layer waits once for its prices. Pipelined steps do
     // not, since the root would run all their solvers at once.
-    const bool is_held = limits_link_load && !is_paced && allows_price_updates && !link_penalties &&
-                         !HasOtherActiveStep(id) && !std::exchange(layer.was_held, true);
+    const bool is_held = limits_link_load && !is_paced && allows_price_updates &&
+                         !layer.link_penalties && !HasActiveRound(request.layer) &&
+                         !std::exchange(layer.was_held, true);
 
-    Step& step = GetStep(id);
-    if (step.batch != nullptr) WithdrawBatch(step);
-    step.request = {id, static_cast<std::uint16_t>(request.layer), is_two_call,
-                    !is_paced && !is_held, static_cast<std::uint16_t>(source_count)};
-    step.expiry_time = step.request.is_optional ? now + kShortStepLifetime : now;
+    const Request round_request{static_cast<std::uint16_t>(request.layer),
+                                is_two_call,
+                                !is_paced && !is_held,
+                                layer.lacks_prices,
+                                static_cast<std::uint16_t>(source_count),
+                                {id}};
     // A token of the sample has about one byte per slot, and the root has several links. In a
     // short step, no feedback moves tokens off those links.
     const double sample_size = std::min<double>(
         context_.options.sample_size, (is_paced ? 8 : 3) * control_bytes / context_.config.top_k);
-    step.sample_quota =
-        std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(sample_size / source_count)));
-    step.batch = batch.get();
-    step.first_token_count = layer.begun_token_count;
-    batch->Attach(step.relay, [this, id, own_batch = batch.get()] {
-      const auto found = steps_.find(id);
-      if (found != steps_.end() && found->second.batch == own_batch) WithdrawBatch(found->second);
-    });
-    AnnounceBatch(step);
-    if (!step.request.is_optional) {
+    const double sampled_source_count = is_paced ? paced_source_count : source_count;
+    GetRound(request.layer)
+        .state.AddBatch(
+            {batch.get(), round_request,
+             std::max<std::size_t>(
+                 1, static_cast<std::size_t>(std::ceil(sample_size / sampled_source_count))),
+             layer.begun_token_count, mean_token_count_,
+             ConvertToSeconds(expected_duration) * job_source_count / paced_source_count},
+            now);
+    if (!round_request.is_optional) {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
       const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
@@ -258,10 +263,9 @@ class TreeRouter final : public Router {
                 .remaining_seconds =
                     static_cast<float>(std::max(seconds, awaits_price_update ? 0 : start_seconds)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
+    } else if (IsAdaptive() && allows_price_updates && control_budget_bytes_ >= min_control_bytes) {
+      HandleRequest(round_request, now);
     }
-    if (step.request.is_optional && IsAdaptive() && allows_price_updates &&
-        control_budget_bytes_ >= min_control_bytes)
-      HandleRequest(step.request, now);
     return batch;
   }
 
@@ -313,34 +317,28 @@ class TreeRouter final : public Router {
   };
   struct Layer {
     HolderOrder holder_order;
-    std::shared_ptr<const Bytes> link_penalties;  // Of its latest final price update.
-    LayerLevels levels;                           // At the root.
-    float start_seconds = 0;                      // As in PriceUpdate, like the next.
+    // From the latest LayerPrices.
+    std::shared_ptr<const Bytes> link_penalties;
     float seconds_per_token = 0;
+    int source_count = 0;
+    bool includes_this_source = false;
+
+    float start_seconds = 0;            // As in StartPace.
     RoutingStepId begun_step;           // Of this source's latest batch.
     std::size_t begun_token_count = 0;  // Of that step's first batch.
+    bool are_jobs_concurrent = true;    // As in PriceUpdate.
     bool was_held = false;
     std::vector<MachineId> busy_machines;  // In this source's latest batch, like the next.
     bool had_unpriced_host = false;
+    bool lacks_prices = true;             // The root has not learned of this source's demand.
+    Time message_time = Time::min() / 2;  // Of the latest request or price update.
   };
-  struct Step {
-    std::shared_ptr<StepRelay> relay;
-    Request request;
-    PacedBatch* batch = nullptr;
-    std::size_t first_token_count = 0;  // Of this source's first batch.
-    std::size_t sample_quota = 0;
-    Time expiry_time{};
-    std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
-    bool is_urgent = false;             // A source waits for the root to get them.
-    bool has_old_placement = false;     // Its prices do not suit the layer's later steps.
-    Time price_update_time{};
-    std::unique_ptr<StepController> controller;  // At the root.
+  struct Round {
+    explicit Round(const RoutingContext& context) : state(context) {}
 
-    // True if it has price updates, or a batch that waits for them.
-    [[nodiscard]] bool IsActive() const {
-      return relay->IsActive() || controller ||
-             (batch != nullptr && !request.is_optional && batch->GetUnsentCount() > 0);
-    }
+    LayerRound state;
+    bool has_old_placement = false;              // Its prices do not suit the layer's later steps.
+    std::unique_ptr<StepController> controller;  // At the root.
   };
 
   [[nodiscard]] std::shared_ptr<const LinkGraph> MakeRetryGraph() const {
@@ -352,9 +350,46 @@ class TreeRouter final : public Router {
 
   [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
 
-  [[nodiscard]] bool HasOtherActiveStep(const RoutingStepId& id) const {
-    return std::ranges::any_of(
-        steps_, [&](const auto& entry) { return entry.first != id && entry.second.IsActive(); });
+  [[nodiscard]] bool HasActiveRound(std::optional<int> ignored_layer = {}) const {
+    return std::ranges::any_of(rounds_, [&](const auto& entry) {
+      return entry.first != ignored_layer &&
+             (entry.second.controller || entry.second.state.IsActive());
+    });
+  }
+
+  void AverageTokenCount(std::size_t token_count) {
+    averaged_batch_count_ = std::min(
+        averaged_batch_count_ + 1,
+        std::max(kMinAveragedBatchCount, kAveragedPassCount * context_.config.layer_count));
+    mean_token_count_ = std::lerp(mean_token_count_, static_cast<float>(token_count),
+                                  1 / static_cast<float>(averaged_batch_count_));
+  }
+
+  // Returns the demand of `source_count` sources with batches like that of `request`.
+  [[nodiscard]] DemandEstimate EstimateDemand(const BatchRequest& request, int source_count) const {
+    DemandEstimate demand(context_);
+    demand.AddTokens(request, context_.machine, request.expert_ids.size() / context_.config.top_k,
+                     static_cast<float>(source_count), 1);
+    return demand;
+  }
+
+  // Returns true if the layer's prices suit the batch that has given `demand`.
+  bool AcceptPrices(int layer_index, const DemandEstimate& demand, int source_count) {
+    Layer& layer = layers_[layer_index];
+    const std::vector earlier_machines =
+        std::exchange(layer.busy_machines, demand.ListBusyMachines());
+    if (!layer.link_penalties) return false;
+    const bool has_unpriced_host =
+        !std::ranges::binary_search(earlier_machines, demand.FindBusiestMachine()) &&
+        demand.HasUnpricedHost(
+            DecodeLinkPenalties(*layer.link_penalties, *context_.graph, nullptr, layer_index));
+    // A source that finds such a host in each batch has a demand of its own.
+    const bool has_shifted =
+        !std::exchange(layer.had_unpriced_host, has_unpriced_host) && has_unpriced_host;
+    const bool are_for_few_others =
+        !layer.includes_this_source && 2 * layer.source_count < source_count;
+    layer.lacks_prices |= has_shifted || are_for_few_others;
+    return !has_shifted && !are_for_few_others;
   }
 
   void SortHolders(std::span<const Cost> link_costs, int max_ratio, std::span<MachineId> holders) {
@@ -371,10 +406,13 @@ class TreeRouter final : public Router {
     });
   }
 
-  void RequireLayer(int layer) const {
-    Require<CorruptData>(layer < context_.config.layer_count,
-                         "routing message has layer={} with layer_count={}", layer,
+  template <typename Message>
+  [[nodiscard]] Message DecodeMessage(ByteView content) const {
+    auto message = Decode<Message>(content);
+    Require<CorruptData>(message.layer < context_.config.layer_count,
+                         "routing message has layer={} with layer_count={}", message.layer,
                          context_.config.layer_count);
+    return message;
   }
 
   void ValidateRequest(const BatchRequest& request) const {
@@ -390,121 +428,122 @@ class TreeRouter final : public Router {
         request.backup_holders.size());
   }
 
-  Step& GetStep(const RoutingStepId& id) {
-    Step& step = steps_[id];
-    if (!step.relay) step.relay = std::make_shared<StepRelay>(context_);
-    return step;
-  }
-
-  static void AnnounceBatch(Step& step) {
-    step.samples.push_back(step.batch->MakeSample(step.sample_quota));
-    step.samples.back().is_remainder = 2 * step.batch->GetUnsentCount() < step.first_token_count;
-    step.is_urgent |= !step.request.is_optional;
-  }
-
-  void WithdrawBatch(Step& step) const {
-    const std::size_t count = step.batch->GetUnsentCount();
-    const bool is_unannounced =
-        std::erase_if(step.samples, [&](const SourceSample& sample) {
-          return sample.source == context_.machine && sample.batch_token_count == count;
-        }) > 0;
-    if (!is_unannounced) step.relay->WithdrawTokens(static_cast<std::int32_t>(count));
-    step.batch = nullptr;
-  }
+  Round& GetRound(int layer) { return rounds_.try_emplace(layer, context_).first->second; }
 
   template <typename Message>
-  void SendMessage(Step& step, Port port, MessageType type, const Message& message) {
+  void SendMessage(Port port, MessageType type, const Message& message) {
     messages_.push_back({port, Encode(type, message)});
-    step.relay->AddControlBytes(port, messages_.back().content.size());
+    if (const auto round = rounds_.find(message.layer); round != rounds_.end())
+      round->second.state.GetRelay().AddControlBytes(port, messages_.back().content.size());
   }
 
   void HandleRequest(Request request, Time now) {
-    if (!request.samples.empty()) {
-      Step& step = GetStep(request.step);
-      std::ranges::move(std::exchange(request.samples, {}), std::back_inserter(step.samples));
-      step.is_urgent |= !request.is_optional;
-      if (step.batch == nullptr && step.is_urgent) step.request = request;
-      if (position_.parent_port) return;
-      // The root decodes them here, where the caller expects CorruptData.
-      if (step.is_urgent || step.controller) SendSamples(step, now);
-      step.samples.clear();
+    Round& round = GetRound(request.layer);
+    if (request.is_optional) {
+      const Time message_time =
+          request.lacks_prices ? layers_[request.layer].message_time : message_time_;
+      const bool is_busy =
+          request.lacks_prices ? round.controller || round.state.IsActive() : HasActiveRound();
+      if (!is_busy && now - message_time >= kRefreshInterval) PassRequest(request, now);
+    } else if (position_.parent_port) {
+      round.state.AddRequest(std::move(request));
+    } else {
+      PassRequest(request, now);  // The root decodes samples where the caller expects CorruptData.
+    }
+  }
+
+  // Sends `request` to the parent, or at the root gives it to the layer's controller.
+  void PassRequest(const Request& request, Time now) {
+    message_time_ = layers_[request.layer].message_time = now;
+    if (position_.parent_port)
+      return SendMessage(*position_.parent_port, MessageType::kRequest, request);
+    Round& round = GetRound(request.layer);
+    if (round.controller && !round.controller->CanMerge(request))
+      PublishPriceUpdate(round, round.controller->Finish(now), now);
+    if (!round.controller) round.controller = pricer_.BeginRound(request, now);
+    round.controller->MergeRequest(request);
+    PassSamples(request.layer, round, request.sample_groups, now);
+  }
+
+  // At the root. Throws CorruptData.
+  void PassSamples(int layer, const Round& round, std::span<const SampleGroup> groups, Time now) {
+    if (!round.controller) return;
+    round.controller->AddSamples(groups, now);
+    pricer_.AddSamples(layer, groups);
+  }
+
+  void HandleReport(Port port, Report report, Time now) {
+    const auto found = rounds_.find(report.layer);
+    if (found == rounds_.end()) return;
+    LayerRound& state = found->second.state;
+    if (!state.GetRelay().HandleReport(port, report.price_update, std::move(report.counters)) ||
+        report.sample_groups.empty()) {
       return;
     }
-    const bool is_busy =
-        std::ranges::any_of(steps_, [](const auto& entry) { return entry.second.IsActive(); });
-    if (is_busy || now - message_time_ < kRefreshInterval) return;
-    PassRequest(GetStep(request.step), request, now);
+    if (position_.parent_port) return state.AddSamples(std::move(report.sample_groups));
+    PassSamples(report.layer, found->second, report.sample_groups, now);
   }
 
-  void SendSamples(Step& step, Time now) {
-    if (step.samples.empty()) return;
-    Request request = step.request;
-    request.is_optional = !std::exchange(step.is_urgent, false);
-    request.samples = std::exchange(step.samples, {});
-    PassRequest(step, std::move(request), now);
-  }
-
-  // Sends `request` to the parent, or at the root gives it to the step's controller.
-  void PassRequest(Step& step, Request request, Time now) {
-    message_time_ = now;
-    if (position_.parent_port)
-      return SendMessage(step, *position_.parent_port, MessageType::kRequest, request);
-    const std::vector<SourceSample> samples = std::exchange(request.samples, {});
-    if (!step.controller) {
-      next_first_price_update_ += kPriceUpdateNumbersPerStep;
-      step.controller = std::make_unique<StepController>(
-          context_, request, layers_[request.layer].levels, next_first_price_update_, now);
+  void PublishPriceUpdate(Round& round, PriceUpdate price_update, Time now) {
+    if (price_update.is_last) {
+      const std::unique_ptr<StepController> controller = std::move(round.controller);
+      if (const auto prices = pricer_.EndRound(*controller, !round.has_old_placement))
+        HandleLayerPrices(*prices);
+      price_update.are_jobs_concurrent = pricer_.AreJobsConcurrent(price_update.layer);
     }
-    step.controller->MergeRequest(request);
-    step.controller->AddSamples(samples, now);
+    HandlePriceUpdate(price_update, now);
   }
 
   void HandlePriceUpdate(const PriceUpdate& price_update, Time now) {
-    message_time_ = now;
+    Layer& layer = layers_[price_update.layer];
+    message_time_ = layer.message_time = now;
+    layer.lacks_prices = false;
     control_budget_bytes_ = 0;
     context_.sizes.Update(traffic_);
-    Step& step = GetStep(price_update.step);
-    Layer& layer = layers_[price_update.layer];
-    step.request.step = price_update.step;
-    step.request.layer = price_update.layer;
-    step.price_update_time = now;
-    step.relay->HandlePriceUpdate(price_update);
+    Round& round = GetRound(price_update.layer);
+    round.state.HandlePriceUpdate(price_update, now);
     for (const Port port : position_.child_ports)
-      SendMessage(step, port, MessageType::kPriceUpdate, price_update);
-    if (step.batch != nullptr && !step.request.is_optional && price_update.schedule) {
-      step.batch->SetSchedule(now, *price_update.schedule);
+      SendMessage(port, MessageType::kPriceUpdate, price_update);
+    if (price_update.start_pace && !round.has_old_placement) {
+      layer.start_seconds = price_update.start_pace->min_seconds;
+      context_.is_latest_step_skewed = price_update.start_pace->is_skewed;
     }
-    if (step.has_old_placement) {
-      if (price_update.is_last) layer.levels = {};
-    } else if (!price_update.layer_penalties.empty()) {
-      layer.link_penalties = ShareValue(price_update.layer_penalties);
-      layer.start_seconds = price_update.start_seconds;
-      layer.seconds_per_token = price_update.seconds_per_token;
-      context_.is_latest_step_skewed = price_update.is_skewed;
-      if (step.batch != nullptr) step.batch->SetLinkPenalties(layer.link_penalties);
-      latest_layer_ = price_update.layer;
-    }
+    if (!price_update.is_last) return;
+    layer.are_jobs_concurrent = price_update.are_jobs_concurrent;
+    round.has_old_placement = false;
   }
 
-  void SendReports(Step& step, Time now, const std::array<LinkUsage, kPortCount>& links) {
-    StepRelay& relay = *step.relay;
+  void HandleLayerPrices(const LayerPrices& prices) {
+    for (const Port port : position_.child_ports)
+      SendMessage(port, MessageType::kLayerPrices, prices);
+    Layer& layer = layers_[prices.layer];
+    layer.link_penalties = ShareValue(prices.link_penalties);
+    layer.seconds_per_token = prices.seconds_per_token;
+    layer.source_count = prices.sources.ToSet().GetCount();
+    layer.includes_this_source = prices.sources.Contains(context_.machine);
+    latest_layer_ = prices.layer;
+    if (const auto round = rounds_.find(prices.layer); round != rounds_.end())
+      round->second.state.SetLinkPenalties(layer.link_penalties);
+  }
+
+  void SendReports(int layer, Round& round, Time now,
+                   const std::array<LinkUsage, kPortCount>& links) {
+    StepRelay& relay = round.state.GetRelay();
     while (relay.IsReportComplete(position_.child_ports)) {
       thread_local std::vector<std::int32_t> counters;
-      SendSamples(step, now);
       const std::uint32_t price_update = relay.TakeReport(now, links, counters);
-      const RoutingStepId& id = step.request.step;
-      if (step.batch != nullptr || (begun_step_.job == id.job && begun_step_.index >= id.index))
-        ++counters[CounterLayout::kSourceCountIndex];
+      if (round.state.HasBegun(begun_step_)) ++counters[CounterLayout::kSourceCountIndex];
+      std::vector<SampleGroup> groups = round.state.TakeSamples();
       if (position_.parent_port) {
-        SendMessage(step, *position_.parent_port, MessageType::kReport,
-                    Report{id, price_update, PackIntegers(counters)});
-      } else if (step.controller) {
-        step.controller->HandleReport(counters, now);
+        SendMessage(*position_.parent_port, MessageType::kReport,
+                    Report{static_cast<std::uint16_t>(layer), price_update, PackIntegers(counters),
+                           std::move(groups)});
+      } else if (round.controller) {
+        if (!groups.empty()) PassSamples(layer, round, groups, now);
+        round.controller->HandleReport(counters, now);
       }
     }
   }
-
-  static constexpr std::uint32_t kPriceUpdateNumbersPerStep = 1U << 16U;
 
   RoutingContext context_;
   TreePosition position_;
@@ -515,9 +554,11 @@ class TreeRouter final : public Router {
   CostCache retry_costs_;
   std::vector<Layer> layers_;
   int latest_layer_ = 0;
-  std::map<RoutingStepId, Step> steps_;
-  RoutingStepId begun_step_;  // Of the latest batch, however small.
-  std::uint32_t next_first_price_update_ = 0;
+  std::map<int, Round> rounds_;  // By layer.
+  LayerPricer pricer_;
+  RoutingStepId begun_step_;    // Of the latest batch, however small.
+  float mean_token_count_ = 0;  // As in SourceSample.
+  int averaged_batch_count_ = 0;
   Time message_time_ = Time::min() / 2;  // Of the latest request or price update.
   // kControlShare of the busiest link since the latest price update.
   double control_budget_bytes_ = 0;
@@ -527,8 +568,8 @@ class TreeRouter final : public Router {
 }  // namespace
 
 std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine,
-                                   const RoutingOptions& options) {
-  return std::make_unique<TreeRouter>(config, machine, options);
+                                   const RoutingOptions& options, int plane_index) {
+  return std::make_unique<TreeRouter>(config, machine, options, plane_index);
 }
 
 }  // namespace hulmesh

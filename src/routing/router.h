@@ -128,8 +128,10 @@ class Router {
   [[nodiscard]] virtual std::vector<float> GetLinkWeights() const = 0;
 };
 
-// Returns the router of `config.policy`. `config` must outlive it.
+// Returns the router of `config.policy`. `config` must outlive it. The routers of one machine's
+// planes need different values of `plane_index`, so that their random choices are independent.
 [[nodiscard]] std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine,
-                                                 const RoutingOptions& options = {});
+                                                 const RoutingOptions& options = {},
+                                                 int plane_index = 0);
 
 }  // namespace hulmesh

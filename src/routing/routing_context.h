@@ -12,13 +12,14 @@ namespace hulmesh {
 struct RoutingContext {
   // `cluster_config` must outlive the context.
   RoutingContext(const ClusterConfig& cluster_config, MachineId own_machine,
-                 const RoutingOptions& routing_options)
+                 const RoutingOptions& routing_options, int plane_index)
       : config(cluster_config),
         machine(own_machine),
+        seed(machine + plane_index * (config.GetMachineCount() + 1)),
         options(routing_options),
         sizes(config),
-        builder(config, options, machine),
-        random(MixBits(machine)) {}
+        builder(config, options, seed),
+        random(MixBits(seed)) {}
   RoutingContext(const RoutingContext&) = delete;
   RoutingContext& operator=(const RoutingContext&) = delete;
 
@@ -30,6 +31,7 @@ struct RoutingContext {
 
   const ClusterConfig& config;
   const MachineId machine;
+  const int seed;  // Differs among all machines and planes.
   const RoutingOptions options;
   std::shared_ptr<const LinkGraph> graph;  // Of the latest view.
   std::shared_ptr<const Placement> placement;

@@ -153,7 +153,12 @@ void StepAccounting::PollMachine(MachineId machine, const BatchRequest& request,
     BatchRequest own_request = request;
     own_request.placement = placement_;
     own_request.backup_holders = state.backup_holders;
-    state.batch = state.router->BeginBatch(step_, own_request, false, now_);
+    own_request.avoided_hosts = options_.avoided_hosts;
+    const int member_count = view_.members.GetCount();
+    own_request.source_count = std::max(1, member_count / options_.job_count);
+    own_request.other_source_count = member_count - own_request.source_count;
+    const RoutingStepId step{static_cast<std::uint64_t>(machine % options_.job_count), step_.index};
+    state.batch = state.router->BeginBatch(step, own_request, false, now_);
   }
   thread_local TokenRoute route;
   do {

@@ -32,6 +32,8 @@ struct AccountingOptions {
   // Sources begin their batches in the order of their ranks, within this time.
   Duration start_skew{};
   int thread_count = 1;
+  int job_count = 1;  // The machines are dealt to this many jobs, which run each step together.
+  MachineSet avoided_hosts;  // As in BatchRequest.
   RoutingOptions routing;
 };
 

@@ -34,12 +34,15 @@ StepAccounting MakeAccounting(const ClusterConfig& config, int thread_count = 2)
   return {config, {.thread_count = thread_count}};
 }
 
-// Runs a step in which each token picks `hot_expert` and three random experts.
+// Runs a step in which each token picks `hot_expert` and three random experts. Only the last
+// `source_count` machines have tokens, unless that is 0.
 PlannedTraffic RunSkewedStep(StepAccounting& accounting, const ClusterConfig& config, int layer,
-                             ExpertId hot_expert, int token_count = kTokenCount) {
+                             ExpertId hot_expert, int token_count = kTokenCount,
+                             int source_count = 0) {
   std::mt19937 random(hot_expert);
   std::vector<std::vector<ExpertId>> batches(config.GetMachineCount());
-  for (std::vector<ExpertId>& batch : batches) {
+  for (std::vector<ExpertId>& batch :
+       std::span(batches).last(source_count > 0 ? source_count : batches.size())) {
     for (int index = 0; index < token_count * kTopK; ++index) {
       const auto other =
           static_cast<ExpertId>((hot_expert + 1 + random() % (kExpertCount - 1)) % kExpertCount);
@@ -119,6 +122,60 @@ TEST(AdaptivePolicyTest, BalancesHotPortsFromFirstStepOfEachLayerAndAfterShift) 
                                     MakeHealthyView(topology)),
                 1.1)
           << topology.GetName() << " step " << step;
+    }
+  }
+}
+
+TEST(AdaptivePolicyTest, ConcurrentJobsLoadTheLinksLikeOneJob) {
+  const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
+  for (const int token_count : {40, kTokenCount, 2000}) {
+    const auto measure_busiest_link = [&](int job_count) {
+      StepAccounting accounting(config, {.job_count = job_count});
+      double bytes = 0;
+      for (int step = 0; step < 3; ++step) {
+        bytes += static_cast<double>(
+            std::ranges::max(RunSkewedStep(accounting, config, 0, 5, token_count).combine_bytes));
+      }
+      return bytes;
+    };
+    const double max_bytes = 1.05 * measure_busiest_link(1);
+    for (const int job_count : {3, 27})
+      EXPECT_LT(measure_busiest_link(job_count), max_bytes) << token_count << " " << job_count;
+  }
+}
+
+// Price updates that end before most sources have started are like a step of few sources.
+TEST(AdaptivePolicyTest, StepOfFewSourcesDoesNotReplaceTheLayersPrices) {
+  const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
+  const auto measure_busiest_link = [&](int source_count, int token_count) {
+    StepAccounting accounting = MakeAccounting(config);
+    double bytes = 0;
+    for (int step = 0; step < 4; ++step) {
+      const PlannedTraffic traffic = RunSkewedStep(accounting, config, 0, 5, 32);
+      if (step > 0) bytes += static_cast<double>(std::ranges::max(traffic.combine_bytes));
+      if (source_count > 0) RunSkewedStep(accounting, config, 0, 9, token_count, source_count);
+    }
+    return bytes;
+  };
+  const double max_bytes = 1.1 * measure_busiest_link(0, 0);
+  EXPECT_LT(measure_busiest_link(1, 600), max_bytes);
+  EXPECT_LT(measure_busiest_link(1, 6000), max_bytes);
+  EXPECT_LT(measure_busiest_link(3, 300), max_bytes);
+}
+
+TEST(AdaptivePolicyTest, PricesAreForTheHostsThatTheSourcesUse) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 2);
+  AccountingOptions options;
+  options.avoided_hosts.Insert(config.MakePlacement().GetHosts(0, 5).back());
+  for (const int token_count : {32, kTokenCount}) {
+    StepAccounting accounting(config, options);
+    for (int step = 0; step < 3; ++step) {
+      const PlannedTraffic traffic = RunSkewedStep(accounting, config, 0, 5, token_count);
+      EXPECT_LT(ComputeCombineRatio(traffic, MakeHealthyView(config.topology)) * kTokenCount /
+                    token_count,
+                1.2)
+          << token_count << " " << step;
     }
   }
 }

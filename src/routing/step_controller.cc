@@ -2,23 +2,11 @@
 
 #include <cmath>
 
-#include "routing/integer_packing.h"
 #include "routing/link_prices.h"
 
 namespace hulmesh {
 namespace {
 
-// The solver's CPU time for a token, and for each machine of its distance table. A clock on this
-// model paces it, so that it behaves alike in real and in virtual time.
-constexpr double kSolverSecondsPerToken = 3.5e-6;
-constexpr double kSolverSecondsPerMachine = 5e-9;
-constexpr Duration kMaxSolverTimePerPoll = std::chrono::milliseconds(6);
-// When no source waits for the result, the solver takes this share of the root's time.
-constexpr double kBackgroundSolverShare = 0.25;
-// The prior's levels count as this many batches, which bounds the first gradient steps.
-constexpr int kPriorBatchCount = 8;
-// Each link of a small graph gets enough records from fewer tokens than the sample has.
-constexpr double kMaxSolvedTokensPerLink = 64;
 // Tokens that are worth no further price update.
 constexpr float kNegligibleShare = 0.01F;
 // The price updates end when all tokens are released, and this share is reported.
@@ -56,39 +44,14 @@ constexpr double kNegligibleSolverShare = 0.05;
 // For its feedback, a step takes at most this multiple of its busiest link's time.
 constexpr double kMaxFeedbackFactor = 2;
 
-double GetSolvedTokenCount(const RoutingContext& context) {
-  return std::min<double>(context.options.sample_size,
-                          kMaxSolvedTokensPerLink * context.graph->GetUsableLinkCount());
-}
-
-std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
-  const ClusterConfig& config = context.config;
-  std::vector<std::int32_t> values(std::size_t{sample.token_count} * config.top_k);
-  AddPackedIntegers(sample.expert_ids, values);
-  const auto is_expert = [&](std::int32_t id) {
-    return id >= kNoExpert && id < config.expert_count;
-  };
-  const auto is_machine = [&](MachineId id) { return id < config.GetMachineCount(); };
-  Require<CorruptData>(
-      !values.empty() && sample.batch_token_count > 0 && std::ranges::all_of(values, is_expert) &&
-          context.graph->IsMember(sample.source) && sample.backup_holders.size() < kMaxCopyCount &&
-          std::ranges::all_of(sample.backup_holders, is_machine),
-      "the routing sample of source={} is invalid", sample.source);
-  return {values.begin(), values.end()};
-}
-
 }  // namespace
 
-StepController::StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
-                               std::uint32_t first_price_update, Time now)
+StepController::StepController(RoutingContext& context, const Request& request, LayerLevels levels,
+                               bool is_priced, std::uint32_t first_price_update, Time now)
     : context_(context),
-      request_(request),
-      levels_(levels),
-      is_priced_(context.config.policy == Policy::kAdaptive &&
-                 (levels.step != request.step || levels.graph != context.graph)),
-      earlier_batch_count_(levels.phase.empty()
-                               ? kPriorBatchCount
-                               : static_cast<int>(context.options.known_batch_count)),
+      request_{request.layer, request.is_two_call, request.is_optional},
+      levels_(std::move(levels)),
+      is_priced_(is_priced),
       start_time_(now),
       next_price_update_(first_price_update),
       next_report_(first_price_update),
@@ -99,32 +62,44 @@ StepController::StepController(RoutingContext& context, const Request& request, 
       offered_terms_(context.GetLinkIdCount()),
       stalled_terms_(context.GetLinkIdCount()) {}
 
-void StepController::MergeRequest(const Request& request) {
-  request_.is_optional &= request.is_optional;
+bool StepController::CanMerge(const Request& request) const {
+  return (is_priced_ && !request_.is_optional && (!is_sending_finished_ || IsHolding())) ||
+         std::ranges::all_of(request.steps,
+                             [&](const RoutingStepId& step) { return steps_.contains(step); });
 }
 
-void StepController::AddSamples(std::span<const SourceSample> samples, Time now) {
-  for (const SourceSample& sample : samples) {
-    const BatchRequest& request =
-        solver_.AddSource(sample.source, request_.layer, DecodeSample(context_, sample),
-                          sample.backup_holders, sample.batch_token_count);
-    const auto token_count = static_cast<float>(sample.batch_token_count);
-    const float weight = token_count / static_cast<float>(sample.token_count);
-    demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
-    if (is_priced_) switch_.AddTokens(request, *context_.graph, sample.source, weight);
-    sampled_batch_token_count_ += token_count;
-    if (sample.is_remainder) remainder_token_count_ += token_count;
-    token_count_ += token_count;
-    source_count_ = std::max(source_count_, ++sample_count_);
-    has_new_sources_ = true;
-    sample_time_ = now;
+void StepController::MergeRequest(const Request& request) {
+  request_.is_optional &= request.is_optional;
+  request_.source_count = std::max(request_.source_count, request.source_count);
+  for (const RoutingStepId& step : request.steps) {
+    if (steps_.insert(step).second) new_steps_.push_back(step);
+  }
+}
+
+void StepController::AddSamples(std::span<const SampleGroup> groups, Time now) {
+  for (const SampleGroup& group : groups) {
+    const MachineSet avoided_hosts = group.avoided_hosts.ToSet();
+    for (const SourceSample& sample : group.samples) {
+      const auto token_count = static_cast<float>(sample.batch_token_count);
+      const BatchRequest& request =
+          solver_.AddSource(sample, request_.layer, avoided_hosts, token_count);
+      const float weight = token_count / static_cast<float>(sample.token_count);
+      demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
+      if (is_priced_) switch_.AddTokens(request, *context_.graph, sample.source, weight);
+      sampled_batch_token_count_ += token_count;
+      if (sample.is_remainder) remainder_token_count_ += token_count;
+      token_count_ += token_count;
+      source_count_ = std::max(source_count_, ++sample_count_);
+      has_new_sources_ = true;
+      sample_time_ = now;
+    }
   }
   if (!has_report_) round_trip_time_ = 2 * (now - start_time_);
   ScheduleSolver(now);
 }
 
 void StepController::HandleReport(std::span<const std::int32_t> counters, Time now) {
-  FollowGraph();
+  if (objectives_) objectives_->FollowGraph();
   const std::uint32_t price_update = next_report_++;
   has_report_ = true;
   round_trip_time_ = now - price_updates_[price_update].time;
@@ -158,7 +133,7 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
     // With a long lag, one report knows more than the solver, which then takes smaller steps.
     const bool outweighs_solver = report_token_count > context_.options.sample_size;
     if (outweighs_solver)
-      earlier_batch_count_ += static_cast<int>(context_.options.known_batch_count);
+      objectives_->earlier_batch_count += static_cast<int>(context_.options.known_batch_count);
     if (IsSolving() && !outweighs_solver) weight = 0;
     auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(loads_);
     AddUnplannedLoads(phase_loads, overlapped_loads);
@@ -171,30 +146,16 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   }
 }
 
-void StepController::FollowGraph() {
-  if (!objectives_ || priced_graph_ == context_.graph) return;
-  const std::vector defects = RateEdgeDefects(*std::exchange(priced_graph_, context_.graph));
-  objectives_->phase.RaiseRecoveredLevels(defects, request_.layer);
-  objectives_->overlap.RaiseRecoveredLevels(defects, request_.layer);
-}
-
 void StepController::UpdateSwitchBytes() {
   if (std::exchange(switch_sample_count_, sample_count_) == sample_count_) return;
-  switch_bytes_ = switch_.ComputeBytes(*context_.placement, request_.layer, *context_.graph);
+  switch_bytes_ = switch_.ComputeBytes(*context_.graph);
   mean_load_ratio_ = demand_.GetMeanCombineBytes() / switch_bytes_;
 }
 
 void StepController::ClassifyDemand() {
   UpdateSwitchBytes();
-  // Prices for other hot hosts are worse than the prior, and their load ratio must not slow the
-  // step.
-  if (!IsRemainder() && demand_.HasNewBusiestMachine(levels_.demand) &&
-      demand_.HasUnpricedHost(ConvertToLinkPenalties(levels_.phase))) {
-    levels_ = {.round_trip_time = levels_.round_trip_time};
-    earlier_batch_count_ = kPriorBatchCount;
-  }
-  has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
-                    !demand_.IsSimilarTo(levels_.demand);
+  if (!IsRemainder()) levels_.ClearIfShifted(demand_);
+  has_new_demand_ = !levels_.AreLearnedFor(context_, demand_);
   // Until the solver has its bound, the latest comparable step decides.
   bound_ratio_ = has_new_demand_ ? 0 : levels_.bound_ratio;
   // A short first step gets no feedback, so the last price update releases all of its tokens.
@@ -238,7 +199,8 @@ double StepController::GetFeedbackSeconds(bool is_solving) const {
   // If the feedback will be too short, no token may precede the solver's prices.
   if (count > kMinRoundTripCount && seconds > max_seconds) return kMaxHoldSeconds;
   return std::min(max_seconds, seconds) +
-         std::min(kMaxHoldSeconds, count * EstimateSolverSeconds(GetSolvedTokenCount(context_)));
+         std::min(kMaxHoldSeconds,
+                  count * solver_.EstimateSeconds(solver_.GetSolutionTokenCount()));
 }
 
 // Late sources give the solver more work, in proportion to their share of the step.
@@ -248,34 +210,28 @@ void StepController::ScheduleSolver(Time now) {
   if (!objectives_) {
     ClassifyDemand();
     if (is_sending_finished_ && !is_held_) return;
-    LayerLevels prior;
-    if (levels_.phase.empty()) {
-      for (const float penalty : demand_.ComputeLinkPenalties())
-        prior.phase.push_back(std::log1p(penalty));
-      prior.overlap = prior.phase;
-    }
-    objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
-    priced_graph_ = levels_.phase.empty() ? context_.graph : levels_.graph;
-    FollowGraph();
+    // If no source waits, only the layer's whole demand is worth a solution.
+    if (request_.is_optional && has_new_demand_) return;
+    objectives_.emplace(context_, request_.layer, levels_, demand_);
   }
   // The layer's prices suffice for known demand. But feedback alone lets them drift, so a paced
   // step refreshes them if it has little margin, or if that costs little.
-  const bool is_cheap = EstimateSolverSeconds(GetSolvedTokenCount(context_)) <
+  const bool is_cheap = solver_.EstimateSeconds(solver_.GetSolutionTokenCount()) <
                         kNegligibleSolverShare * context_.ConvertToLinkSeconds(
                                                      demand_.GetPeakBytes(request_.is_two_call));
-  if (solver_token_limit_ == 0 && levels_.graph == context_.graph &&
-      levels_.placement == context_.placement && demand_.IsSimilarTo(levels_.demand) &&
-      (request_.is_optional || (!is_cheap && ComputeRoundTripCount() <= kMinRoundTripCount))) {
+  if (request_.is_optional ||
+      (solver_token_limit_ == 0 && levels_.AreLearnedFor(context_, demand_) && !is_cheap &&
+       ComputeRoundTripCount() <= kMinRoundTripCount)) {
     return;
   }
-  if (!IsSolving()) solver_time_ = now;
+  if (!IsSolving()) solver_.SetNextBatchTime(now);
   const double new_share =
       1 - std::exchange(solved_batch_token_count_, sampled_batch_token_count_) /
               sampled_batch_token_count_;
   const double remaining_count = std::max(0, solver_token_limit_ - solver_.GetRoutedCount());
   solver_token_limit_ =
       solver_.GetRoutedCount() +
-      static_cast<int>(std::lerp(remaining_count, GetSolvedTokenCount(context_), new_share));
+      static_cast<int>(std::lerp(remaining_count, solver_.GetSolutionTokenCount(), new_share));
 }
 
 void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
@@ -294,14 +250,17 @@ void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
 }
 
 std::optional<PriceUpdate> StepController::Poll(Time now) {
-  FollowGraph();
-  RunSolver(now);
+  if (objectives_) {
+    objectives_->FollowGraph();
+    solver_.RunDueBatches(*objectives_, solver_token_limit_,
+                          is_sending_finished_ && !IsHolding() ? kBackgroundSolverShare : 1, now);
+  }
   if (now < GetNextPriceUpdateTime()) return std::nullopt;
   return MakePriceUpdate(now);
 }
 
 Time StepController::GetNextDeadline() const {
-  return std::min(IsSolving() ? solver_time_ : kNever, GetNextPriceUpdateTime());
+  return std::min(IsSolving() ? solver_.GetNextBatchTime() : kNever, GetNextPriceUpdateTime());
 }
 
 // The first sources to start are often neighbors. Prices and a pace for them alone would be worse
@@ -342,52 +301,33 @@ Time StepController::GetNextPriceUpdateTime() const {
   return next_price_update_time_;
 }
 
-double StepController::EstimateSolverSeconds(double token_count) const {
-  return token_count *
-         (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
-}
-
-void StepController::RunSolver(Time now) {
-  const Duration batch_time =
-      ConvertToDuration(EstimateSolverSeconds(solver_.GetBatchSize()) /
-                        (is_sending_finished_ && !IsHolding() ? kBackgroundSolverShare : 1));
-  solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
-  for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
-    solver_.RunBatch(*objectives_, earlier_batch_count_);
-}
-
-std::optional<double> StepController::EstimateTargetBytes(bool is_overlapped) const {
+std::optional<double> StepController::ExtrapolateBytes(
+    const std::function<double(const EdgeLoads&)>& compute_bytes) const {
   const float routed_count = reported_count_ + static_cast<float>(solver_.GetRoutedCount());
   if (!objectives_ ||
-      routed_count < std::min<float>(token_count_, GetSolvedTokenCount(context_)) / 8)
+      routed_count < std::min<double>(token_count_, solver_.GetSolutionTokenCount()) / 8)
     return std::nullopt;
-  float bytes = 0;
-  for (const EdgeLoads* loads : std::array<const EdgeLoads*, 2>{&loads_, &solver_.GetLoads()}) {
-    const auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(*loads);
-    bytes += is_overlapped ? objectives_->overlap.ComputeTarget(overlapped_loads)
-                           : objectives_->phase.ComputeTarget(phase_loads);
-  }
-  return bytes * token_count_ / routed_count;
+  return (compute_bytes(loads_) + compute_bytes(solver_.GetLoads())) * token_count_ / routed_count;
 }
 
 void StepController::UpdateEstimates() {
   if (objectives_) UpdateSwitchBytes();
-  const std::optional<double> phase_bytes = EstimateTargetBytes(false);
+  const std::optional<double> phase_bytes = ExtrapolateBytes([&](const EdgeLoads& loads) {
+    return objectives_->phase.ComputeTarget(objectives_->ScaleLoads(loads).first);
+  });
   // The loads of a solver that is still running, or of the first reports alone, exceed the bound.
   if (phase_bytes && !IsSolving() &&
       (solver_token_limit_ > 0 || reported_count_ >= token_count_ / 2)) {
     bound_ratio_ = std::lerp(levels_.bound_ratio, *phase_bytes / switch_bytes_,
-                             has_new_demand_ ? 1.0 : kBoundRatioWeight);
+                             has_new_demand_ || levels_.bound_ratio == 0 ? 1.0 : kBoundRatioWeight);
   } else if (phase_bytes && has_new_demand_) {
     bound_ratio_ = kProvisionalBoundShare * *phase_bytes / switch_bytes_;
   }
-  double bytes = demand_.GetPeakBytes(request_.is_two_call);
-  if (phase_bytes) {
-    bytes = request_.is_two_call
-                ? *phase_bytes * context_.sizes.GetDispatchBytes() / context_.sizes.GetTermBytes()
-                : EstimateTargetBytes(true).value_or(bytes);
-  }
-  expected_seconds_ = context_.ConvertToLinkSeconds(bytes);
+  const std::optional<double> bytes = ExtrapolateBytes([&](const EdgeLoads& loads) {
+    return objectives_->EstimateBusiestLinkBytes(loads, request_.is_two_call);
+  });
+  expected_seconds_ =
+      context_.ConvertToLinkSeconds(bytes.value_or(demand_.GetPeakBytes(request_.is_two_call)));
 }
 
 LinkObjective::Progress StepController::GetProgress() const {
@@ -427,6 +367,10 @@ float StepController::ReleaseTokens(Time now, PriceUpdate& price_update) {
   if (is_sending_finished_ || remaining_share <= kNegligibleShare) {
     is_sending_finished_ = true;
     schedule.remaining_seconds = static_cast<float>(remaining_seconds);
+    if (objectives_ && reported_count_ == 0)
+      price_update.link_penalties = EncodeLinkPenalties(
+          CombineLevels(context_, objectives_->phase.GetLevels(), objectives_->overlap.GetLevels()),
+          *context_.graph);
     return 0;
   }
   // A slower pace must not add price updates, since their bytes load the links.
@@ -439,7 +383,7 @@ float StepController::ReleaseTokens(Time now, PriceUpdate& price_update) {
                                 std::min(remaining_seconds, paced_seconds - remaining_seconds);
   // The solver's final prices are sent at once.
   const double solver_seconds =
-      EstimateSolverSeconds(solver_token_limit_ - solver_.GetRoutedCount());
+      solver_.EstimateSeconds(solver_token_limit_ - solver_.GetRoutedCount());
   double seconds = IsSolving() ? std::clamp(solver_seconds, GetMinPriceUpdateSeconds(), min_seconds)
                                : std::max(min_seconds, spaced_seconds);
   if (remaining_seconds < 1.5 * seconds) seconds = remaining_seconds;
@@ -452,16 +396,23 @@ float StepController::ReleaseTokens(Time now, PriceUpdate& price_update) {
   progress.remaining_count = progress.remaining_count / (IsSolving() ? 1 : 2) +
                              static_cast<float>(1.5 * min_seconds / paced_seconds) * token_count_;
   price_update.link_penalties = EncodeLinkPenalties(
-      objectives_->CombineLevels(
-          objectives_->phase.ComputePriceUpdateLevels(next_price_update_, progress),
-          objectives_->overlap.ComputePriceUpdateLevels(next_price_update_, progress)),
+      CombineLevels(context_,
+                    objectives_->phase.ComputePriceUpdateLevels(next_price_update_, progress),
+                    objectives_->overlap.ComputePriceUpdateLevels(next_price_update_, progress)),
       *context_.graph);
   return static_cast<float>(seconds / paced_seconds) * token_count_;
 }
 
+PriceUpdate StepController::Finish(Time now) {
+  is_sending_finished_ = true;
+  if (IsSolving()) objectives_.reset();
+  return MakePriceUpdate(now);
+}
+
 PriceUpdate StepController::MakePriceUpdate(Time now) {
-  PriceUpdate price_update{
-      .step = request_.step, .layer = request_.layer, .number = next_price_update_};
+  PriceUpdate price_update{.layer = request_.layer,
+                           .number = next_price_update_,
+                           .new_steps = std::exchange(new_steps_, {})};
   PriceUpdateRecord record{.time = now};
   if (token_count_ > 0 && !IsHolding() && (is_sending_finished_ || objectives_)) {
     record.released_count = ReleaseTokens(now, price_update);
@@ -469,17 +420,14 @@ PriceUpdate StepController::MakePriceUpdate(Time now) {
   if (record.released_count == 0)
     next_price_update_time_ = now + ConvertToDuration(GetMinPriceUpdateSeconds());
   price_update.is_last = is_sending_finished_ && !IsSolving();
-  if (price_update.is_last && objectives_ && !IsRemainder()) StoreLevels(price_update);
+  if (price_update.is_last && objectives_ && !IsRemainder()) StoreResult(price_update);
   if (price_updates_.size() == kCountedPriceUpdateCount)
     price_updates_.erase(price_updates_.begin());
   price_updates_[next_price_update_++] = record;
   return price_update;
 }
 
-void StepController::StoreLevels(PriceUpdate& price_update) {
-  price_update.seconds_per_token = static_cast<float>(std::max(0.0, expected_seconds_) *
-                                                      sample_count_ / sampled_batch_token_count_);
-  price_update.is_skewed = mean_load_ratio_ <= kMaxSkewedBoundRatio;
+void StepController::StoreResult(PriceUpdate& price_update) {
   const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
   const double load_ratio = reported_count_ > kNegligibleShare * token_count_
                                 ? peak_bytes * token_count_ / reported_count_ / switch_bytes_
@@ -489,19 +437,13 @@ void StepController::StoreLevels(PriceUpdate& price_update) {
   // The next step probably needs the solver too, if the demand has changed or has little margin.
   const bool needs_solver =
       (has_new_demand_ && !levels_.phase.empty()) || ComputeRoundTripCount() > kMinRoundTripCount;
-  if (!request_.is_optional)
-    price_update.start_seconds = static_cast<float>(GetFeedbackSeconds(needs_solver));
-  levels_ = {objectives_->phase.GetLevels(),
-             objectives_->overlap.GetLevels(),
-             request_.step,
-             demand_.GetShares(),
-             context_.graph,
-             context_.placement,
-             levels_.load_ratio,
-             round_trip_time_,
-             bound_ratio_};
-  price_update.layer_penalties = EncodeLinkPenalties(
-      objectives_->CombineLevels(levels_.phase, levels_.overlap), *context_.graph);
+  price_update.start_pace = {
+      request_.is_optional ? 0 : static_cast<float>(GetFeedbackSeconds(needs_solver)),
+      mean_load_ratio_ <= kMaxSkewedBoundRatio};
+  result_ = {
+      {objectives_->phase.GetLevels(), objectives_->overlap.GetLevels(), demand_.GetShares(),
+       context_.graph, context_.placement, levels_.load_ratio, round_trip_time_, bound_ratio_},
+      std::max(0.0, expected_seconds_) * sample_count_ / sampled_batch_token_count_};
 }
 
 // A link's measured load normally trails the planned one. It is larger if other traffic uses the

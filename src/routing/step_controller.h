@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "routing/demand_estimate.h"
 #include "routing/messages.h"
@@ -10,28 +12,51 @@
 
 namespace hulmesh {
 
-// The root's part of one step: turns reports into price updates.
+// The root's part of one round: turns reports into price updates.
 //
 // While the first tokens are sent, the prices come from the solver. After that they follow the
 // reports. Each price update releases the tokens that follow its prices, so that its report has
 // their loads. For the other policies than Policy::kAdaptive it only estimates the step's duration.
 class StepController {
  public:
-  // Starts from `levels`, and stores what it has learned there with its last price update. The
-  // references must outlive the controller.
-  StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
-                 std::uint32_t first_price_update, Time now);
+  // What a round has learned about the demand of its own batches.
+  struct Result {
+    LayerLevels levels;
+    double seconds_per_token = 0;  // As in LayerPrices.
+  };
 
-  // Takes the flags of a further request. Sources with unequal batches classify a step differently.
+  // Starts from `levels`. Without `is_priced` it sends no prices. `context` must outlive it.
+  StepController(RoutingContext& context, const Request& request, LayerLevels levels,
+                 bool is_priced, std::uint32_t first_price_update, Time now);
+
+  // False if `request` has a new step, and this round would give that no feedback.
+  [[nodiscard]] bool CanMerge(const Request& request) const;
+  // Takes the steps and the flags of each request. Sources with unequal batches classify a step
+  // differently.
   void MergeRequest(const Request& request);
   // Throws CorruptData.
-  void AddSamples(std::span<const SourceSample> samples, Time now);
+  void AddSamples(std::span<const SampleGroup> groups, Time now);
   // Takes the sum of the reports for the oldest unanswered price update.
   void HandleReport(std::span<const std::int32_t> counters, Time now);
   // Does a bounded amount of work, and returns the price update that is due, if any. The controller
   // is done after the last price update.
   [[nodiscard]] std::optional<PriceUpdate> Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
+  // Ends the round early, and returns its last price update.
+  [[nodiscard]] PriceUpdate Finish(Time now);
+
+  [[nodiscard]] const Request& GetRequest() const { return request_; }
+  [[nodiscard]] const std::set<RoutingStepId>& GetSteps() const { return steps_; }
+  // Empty before the last price update, and if the round has learned no prices.
+  [[nodiscard]] const std::optional<Result>& GetResult() const { return result_; }
+  [[nodiscard]] bool IsPriced() const { return is_priced_; }
+  [[nodiscard]] bool IsSolving() const {
+    return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
+  }
+  // True if most tokens are those that a fault has left. They must not change the layer's prices.
+  [[nodiscard]] bool IsRemainder() const {
+    return 2 * remainder_token_count_ > sampled_batch_token_count_;
+  }
 
  private:
   // The tokens that follow one price update.
@@ -41,39 +66,28 @@ class StepController {
     float reported_count = 0;
   };
 
-  [[nodiscard]] bool IsSolving() const {
-    return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
-  }
   [[nodiscard]] bool IsAwaitingSources() const;
-  // True if most tokens are those that a fault has left. They must not change the layer's prices.
-  [[nodiscard]] bool IsRemainder() const {
-    return 2 * remainder_token_count_ > sampled_batch_token_count_;
-  }
   // True if the router can keep the load promise in this step.
   [[nodiscard]] bool IsSkewed() const;
   // True while the sources wait for the solver's prices.
   [[nodiscard]] bool IsHolding() const { return is_held_ && IsSolving(); }
-  // Adapts the objectives to the latest view.
-  void FollowGraph();
   void UpdateSwitchBytes();
   // Compares the first complete estimate of the demand with that of the layer's prices.
   void ClassifyDemand();
-  // Returns the least possible maximum of the overlapped or the phase loads, extrapolated to the
-  // whole step from the tokens that the solver and the sources have routed. Empty while those are
-  // too few.
-  [[nodiscard]] std::optional<double> EstimateTargetBytes(bool is_overlapped) const;
+  // Extrapolates `compute_bytes` to the whole step from the tokens that the solver and the sources
+  // have routed. Empty while those are too few.
+  [[nodiscard]] std::optional<double> ExtrapolateBytes(
+      const std::function<double(const EdgeLoads&)>& compute_bytes) const;
   // Returns the number of round trips of a price update that the step's feedback needs.
   [[nodiscard]] double ComputeRoundTripCount() const;
   // Returns the least time over which the tokens are spread for that feedback. From kMaxHoldSeconds
   // on, they are held instead.
   [[nodiscard]] double GetFeedbackSeconds(bool is_solving) const;
-  [[nodiscard]] double EstimateSolverSeconds(double token_count) const;
   [[nodiscard]] double GetMinPriceUpdateSeconds() const;
   // Returns kNever if the price update must wait for a report or for the solver.
   [[nodiscard]] Time GetNextPriceUpdateTime() const;
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
-  void RunSolver(Time now);
   // Updates `expected_seconds_` and `bound_ratio_`.
   void UpdateEstimates();
   [[nodiscard]] LinkObjective::Progress GetProgress() const;
@@ -82,18 +96,18 @@ class StepController {
   // releases.
   float ReleaseTokens(Time now, PriceUpdate& price_update);
   [[nodiscard]] PriceUpdate MakePriceUpdate(Time now);
-  // Stores the step's results in `levels_` and in its last price update.
-  void StoreLevels(PriceUpdate& price_update);
+  // Sets `result_`, and the start pace of the last price update.
+  void StoreResult(PriceUpdate& price_update);
   void AddUnplannedLoads(std::vector<float>& phase_loads,
                          std::vector<float>& overlapped_loads) const;
 
   RoutingContext& context_;
-  Request request_;  // Without samples.
-  LayerLevels& levels_;
-  // False also if the price updates of a step start again for a few late sources, whose demand is
-  // not typical.
+  Request request_;  // Without steps and samples.
+  std::set<RoutingStepId> steps_;
+  std::vector<RoutingStepId> new_steps_;  // For the next price update.
+  LayerLevels levels_;
+  std::optional<Result> result_;
   const bool is_priced_;
-  int earlier_batch_count_;
   const Time start_time_;
   std::uint32_t next_price_update_;
   std::uint32_t next_report_;                                 // The oldest unanswered price update.
@@ -123,9 +137,7 @@ class StepController {
       0;  // The value of the above that the solver has been scheduled for.
   double remainder_token_count_ = 0;  // Its part from samples with `is_remainder`.
   int solver_token_limit_ = 0;
-  Time solver_time_{};  // When its work so far should have ended.
   std::optional<StepObjectives> objectives_;
-  std::shared_ptr<const LinkGraph> priced_graph_;  // Of `objectives_`.
 
   float token_count_ = 0;
   float reported_count_ = 0;

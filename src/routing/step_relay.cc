@@ -20,13 +20,6 @@ std::int32_t TakeIntegerPart(float value, float& remainder) {
 StepRelay::StepRelay(const RoutingContext& context)
     : context_(context), layout_(context.GetLinkIdCount()) {}
 
-void StepRelay::Reset() {
-  is_active_ = false;
-  packed_counters_.clear();
-  additions_.clear();
-  unguided_token_count_ = 0;
-}
-
 void StepRelay::HandlePriceUpdate(const PriceUpdate& price_update) {
   if (!is_active_) {
     additions_.emplace_back(CounterLayout::GetRoutedIndex(price_update.number - 1),
@@ -34,18 +27,18 @@ void StepRelay::HandlePriceUpdate(const PriceUpdate& price_update) {
     next_child_reports_.fill(next_report_ = price_update.number);
     measurement_time_.reset();
   }
-  is_active_ = true;
+  is_active_ = !price_update.is_last;
   latest_price_update_ = price_update.number;
   if (!price_update.link_penalties.empty())
     link_penalties_ = ShareValue(price_update.link_penalties);
-  if (price_update.is_last) Reset();
 }
 
-void StepRelay::HandleReport(Port port, Report report) {
-  if (!is_active_ || report.price_update != next_child_reports_[port]) return;
-  ValidatePackedIntegers(report.counters, layout_.GetSize());
+bool StepRelay::HandleReport(Port port, std::uint32_t price_update, Bytes counters) {
+  if (!is_active_ || price_update != next_child_reports_[port]) return false;
+  ValidatePackedIntegers(counters, layout_.GetSize());
   ++next_child_reports_[port];
-  packed_counters_.push_back(std::move(report.counters));
+  packed_counters_.push_back(std::move(counters));
+  return true;
 }
 
 bool StepRelay::IsReportComplete(std::span<const Port> child_ports) const {

@@ -8,21 +8,19 @@
 
 namespace hulmesh {
 
-// One machine's part in the price updates of one step: keeps the latest price update for the
-// machine's own batch, and sums the reports of its subtree.
+// One machine's part in the price updates of one round: keeps the latest price update for the
+// machine's own batches, and sums the reports of its subtree.
 class StepRelay {
  public:
   // `context` must outlive the relay.
   explicit StepRelay(const RoutingContext& context);
 
-  // True from a step's first price update to its last.
+  // True from the round's first price update to its last.
   [[nodiscard]] bool IsActive() const { return is_active_; }
-  // Forgets the price updates and the subtree's unreported counts, for a new spanning tree.
-  void Reset();
 
   void HandlePriceUpdate(const PriceUpdate& price_update);
-  // Ignores a report for earlier price updates of the step. Throws CorruptData.
-  void HandleReport(Port port, Report report);
+  // Returns false for a report of an earlier round, which it ignores. Throws CorruptData.
+  [[nodiscard]] bool HandleReport(Port port, std::uint32_t price_update, Bytes counters);
   // Returns true if the oldest unanswered price update has the reports of all `child_ports`.
   [[nodiscard]] bool IsReportComplete(std::span<const Port> child_ports) const;
   // Counts that price update as answered, and returns its number. Overwrites `counters` with its

@@ -1,6 +1,7 @@
 """End-to-end tests of `hulmesh simulate`."""
 
 import json
+import statistics
 
 import pytest
 
@@ -42,6 +43,15 @@ def test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout(run_hulmesh, 
     run_hulmesh("simulate", *flags.split(), cwd=tmp_path)
     steps = json.loads((tmp_path / "report.json").read_text())["steps"]
     assert max(step["step_seconds"] for step in steps) <= 0.4
+
+
+def test_data_threads_classify_a_batch_by_all_its_tokens(run_hulmesh, tmp_path):
+    flags = "--torus 3x3x3 --experts 27 --top-k 4 --hidden 7168 --tokens 32 --dispatch-dtype bf16"
+    flags += " --compression off --data-threads 4 --steps 3 --optimize 0 --json report.json"
+    run_hulmesh("simulate", *flags.split(), cwd=tmp_path)
+    steps = json.loads((tmp_path / "report.json").read_text())["steps"]
+    # On the shallow trees of 8 tokens, each step has over 1.4.
+    assert statistics.median(step["load_ratio"] for step in steps) <= 1.2
 
 
 def test_campaign_prints_events_of_one_seed(run_hulmesh):

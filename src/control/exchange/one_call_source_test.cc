@@ -149,6 +149,15 @@ TEST_F(OneCallSourceTest, AcceptsNewOwnerWithTheSameModelAndSkipsAnotherModel) {
   ExpectResult({0, 41});
 }
 
+TEST_F(OneCallSourceTest, FirstAttemptAvoidsTheNearerHostOfAnotherModel) {
+  ApplyEntry(JobStarted{kJob, "a"});
+  StartWorkers({1, 4}, "a");
+  StartWorkers({3}, "b");
+  StartCall(0, MakeSubmit({0, 1}));
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  EXPECT_THAT(machines[4].requests, SizeIs(1));
+}
+
 TEST_F(OneCallSourceTest, NamesBothModelsWhenNoReplicaHasThatOfTheJob) {
   ApplyEntry(JobStarted{kJob, "a"});
   StartWorkers({1}, "b");

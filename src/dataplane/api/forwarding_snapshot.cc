@@ -22,6 +22,15 @@ const JobSnapshot* ForwardingSnapshot::FindJob(JobId id) const {
   return found != jobs.end() && found->id == id ? &*found : nullptr;
 }
 
+MachineSet ForwardingSnapshot::FindAvoidedHosts(std::uint64_t model_hash) const {
+  MachineSet avoided_hosts = hosts->avoided_hosts;
+  for (std::size_t machine = 0; machine < worker_model_hashes.size(); ++machine) {
+    if (worker_model_hashes[machine] != 0 && worker_model_hashes[machine] != model_hash)
+      avoided_hosts.Insert(static_cast<MachineId>(machine));
+  }
+  return avoided_hosts;
+}
+
 bool ForwardingSnapshot::IsDecided(const CallId& call) const {
   const JobSnapshot* job = FindJob(call.job);
   return job != nullptr ? call.index < job->next_index : call.job < next_job_id;

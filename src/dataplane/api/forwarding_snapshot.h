@@ -117,6 +117,8 @@ struct ForwardingSnapshot {
 
   // Returns nullptr if there is none.
   [[nodiscard]] const JobSnapshot* FindJob(JobId id) const;
+  // Returns the machines whose worker seems unavailable, or has another model than `model_hash`.
+  [[nodiscard]] MachineSet FindAvoidedHosts(std::uint64_t model_hash) const;
   // True if the call has an outcome, or belongs to a job that has ended.
   [[nodiscard]] bool IsDecided(const CallId& call) const;
 };

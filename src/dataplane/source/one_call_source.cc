@@ -62,7 +62,7 @@ void OneCallSource::RouteHedge(std::uint32_t token_index, TokenRoute& route) {
 
 void OneCallSource::RouteToken(BatchRequest request, TokenRoute& route) const {
   const ShardContext& context = GetContext();
-  request.avoided_hosts = context.snapshot->hosts->avoided_hosts |
+  request.avoided_hosts = context.snapshot->FindAvoidedHosts(GetTag().model_hash) |
                           context.snapshot->links->suspects |
                           context.snapshot->links->unresponsive_workers;
   context.router.RouteToken(request, route);
@@ -71,7 +71,7 @@ void OneCallSource::RouteToken(BatchRequest request, TokenRoute& route) const {
 void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
                                    BatchRequest& request) {
   const ShardContext& context = GetContext();
-  request.avoided_hosts = context.snapshot->hosts->avoided_hosts;
+  request.avoided_hosts = context.snapshot->FindAvoidedHosts(GetTag().model_hash);
   pinned_hosts_ = context.balancer.PinSlots(request, context.snapshot->members, GetTag().index);
   if (!slot_hosts_.empty()) {
     PinEarlierHosts(token_indexes, request, pinned_hosts_);
@@ -88,9 +88,9 @@ void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes
   const ShardContext& context = GetContext();
   const std::size_t top_k = context.config.top_k;
   const ForwardingSnapshot& snapshot = *context.snapshot;
-  const MachineSet usable_hosts = snapshot.members - snapshot.hosts->avoided_hosts -
-                                  snapshot.links->suspects - snapshot.links->unresponsive_workers -
-                                  snapshot.drained_machines;
+  const MachineSet usable_hosts =
+      snapshot.members - snapshot.FindAvoidedHosts(GetTag().model_hash) - snapshot.links->suspects -
+      snapshot.links->unresponsive_workers - snapshot.drained_machines;
   for (std::size_t index = 0; index < request.expert_ids.size(); ++index) {
     const MachineId host = slot_hosts_[token_indexes[index / top_k] * top_k + index % top_k];
     if (!usable_hosts.Contains(host)) continue;

@@ -24,6 +24,7 @@ Source::Source(ShardContext& context, shard_command::OpenSource command,
       row_count_(command.row_count),
       is_unfinished_(batch_->GetTokenCount()),
       unfinished_count_(command.token_indexes.size()),
+      other_token_count_(batch_->GetRoutedTokens().size() - unfinished_count_),
       attempts_(batch_->GetTokenCount()),
       window_(std::move(window)),
       window_call_(window_->AddCall(id_.call.index)) {
@@ -84,8 +85,16 @@ void Source::BeginRound(Relay& relay, shard_command::BeginRound command) {
                        .expert_ids = round.expert_ids,
                        .backup_holders = round.backup_holders,
                        .first_token_count = round.first_token_count};
-  if (const JobSnapshot* job = context_.snapshot->FindJob(tag_.job))
-    request.source_count = static_cast<int>(job->ranks.size());
+  request.other_token_count = other_token_count_;
+  request.model_hash = tag_.model_hash;
+  for (const JobSnapshot& job : context_.snapshot->jobs) {
+    const auto rank_count = static_cast<int>(job.ranks.size());
+    if (job.id == tag_.job) {
+      request.source_count = rank_count;
+    } else if (job.start_position) {
+      request.other_source_count += rank_count;
+    }
+  }
   ConstrainRound(round.token_indexes, request);
   round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
                                             context_.now);

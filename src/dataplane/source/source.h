@@ -171,6 +171,7 @@ class Source {
   std::uint32_t row_count_;          // As in OpenSource.
   std::vector<bool> is_unfinished_;  // By token index; false for those of other shards.
   std::uint32_t unfinished_count_;
+  const std::uint32_t other_token_count_;  // Of the batch, on other shards.
   std::uint32_t refused_count_ = 0;
   std::uint64_t digest_ = 0;
   AttemptTable attempts_;

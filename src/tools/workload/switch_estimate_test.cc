@@ -36,8 +36,7 @@ double ComputeRelativeEstimate(const WorkloadSpec& spec,
     estimate.AddTokens({.placement = shared_placement, .expert_ids = sample}, graph, source,
                        static_cast<double>(token_count) / static_cast<double>(sample_count));
   }
-  return estimate.ComputeBytes(placement, 0, graph) /
-         ComputeSwitchLoads(config, placement, view, tokens).combine;
+  return estimate.ComputeBytes(graph) / ComputeSwitchLoads(config, placement, view, tokens).combine;
 }
 
 TEST(SwitchEstimateTest, MatchesIdealSwitchWithAndWithoutReplicas) {
