@@ -50,19 +50,21 @@ void ReserveDescriptorTable() {
 
 // Returns those of the node's thread, of its data threads, and of its clients' I/O threads.
 std::vector<PollingLayout> SelectPollingLayouts(const ClusterConfig& config,
-                                                const Deployment& deployment, MachineId machine) {
+                                                const Deployment& deployment, MachineId machine,
+                                                int data_thread_count) {
   const std::vector<MachineId> local_machines = deployment.GetLocalMachines(config);
   const auto index =
       std::ranges::count_if(local_machines, [&](MachineId other) { return other < machine; });
   return MakePollingLayouts(static_cast<int>(index),
                             static_cast<int>(std::max(index + 1, std::ssize(local_machines))),
-                            config.GetPlaneCount() + 2);
+                            data_thread_count + 2);
 }
 
 // True if the node has two planes, and only the second has the home CPU of the worker.
 bool IsSecondPlaneShared(const ClusterConfig& config, std::span<const PollingLayout> layouts) {
-  return config.GetPlaneCount() == 2 && config.expert_mode == ExpertMode::kClient &&
-         layouts[2] == layouts.back() && layouts[1] != layouts.back();
+  return config.GetPlaneCount() == 2 && layouts.size() == 4 &&
+         config.expert_mode == ExpertMode::kClient && layouts[2] == layouts.back() &&
+         layouts[1] != layouts.back();
 }
 
 // On a host with more nodes, their huge pages would be gigabytes that small batches never use, and
@@ -88,7 +90,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         contention_(contention),
         config_(config),
         deployment_(LoadDeployment(state_directory)),
-        layouts_(SelectPollingLayouts(config_, deployment_, machine)),
+        thread_plan_(PlanDataThreads(config_,
+                                     static_cast<int>(deployment_.GetLocalMachines(config_).size()),
+                                     GetAvailableCpuCount())),
+        layouts_(SelectPollingLayouts(config_, deployment_, machine, thread_plan_.thread_count)),
         options_{.machine = machine,
                  .incarnation = DrawRandomBits() | 1U,
                  .is_second_plane_shared = IsSecondPlaneShared(config_, layouts_),
@@ -110,14 +115,18 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     // The network stack competes with threads that would fill all CPUs.
     if (deployment_.host_ips.size() > 1 && layouts_.front().home_cpu != PollingLayout::kAnyCpu)
       contention_.SetAlwaysContended();
-    for (int index = 0; index < config_.GetPlaneCount(); ++index) {
-      data_threads_.emplace_back(config_, machine, index, node_, links_, clients_, polling_,
-                                 contention_, poller_.MakePeer(layouts_[1 + index]));
+    for (int index = 0; index < thread_plan_.thread_count; ++index) {
+      data_threads_.emplace_back(config_, machine, thread_plan_, index, node_, links_, clients_,
+                                 polling_, contention_, poller_.MakePeer(layouts_[1 + index]));
     }
     runnable_time_.AddCallingThread();
     // The data threads have equal shares, so the first stands for all.
-    if (!data_threads_.empty())
-      data_threads_.front().RunTask([this](PlaneLinks&) { runnable_time_.AddCallingThread(); });
+    if (!data_threads_.empty()) {
+      std::once_flag flag;
+      data_threads_.front().RunTask([&](PlaneLinks& /*links*/) {
+        std::call_once(flag, [this] { runnable_time_.AddCallingThread(); });
+      });
+    }
     LoadFaults();
     SetHostAddresses(deployment_);
   }
@@ -258,7 +267,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void SendLocalOutput() {
     clients_.Flush(poll_set_);
     for (PlaneConnection& connection : links_.TakePlaneConnections()) {
-      DataThread& thread = data_threads_[connection.shard_index];
+      DataThread& thread = data_threads_[connection.shard_index % data_threads_.size()];
       thread.SendConnection(std::move(connection));
     }
     for (DataThread& thread : data_threads_) thread.SendInput(poll_time_);
@@ -374,6 +383,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   CpuContention& contention_;
   const ClusterConfig& config_;
   const Deployment deployment_;
+  const DataThreadPlan thread_plan_;
   const std::vector<PollingLayout> layouts_;
   const NodeOptions options_;
   DeploymentWatcher watcher_{state_directory_, config_, deployment_, options_.machine};
