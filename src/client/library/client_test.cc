@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "client/library/batch_wait_policy.h"
 #include "io/buffered_socket.h"
 #include "io/shared_stream.h"
 #include "io/state_directory.h"
@@ -800,6 +801,32 @@ TEST_F(ClientTest, WaitsLongerForAnOutcomeAfterEachSlowAnswer) {
     if (poll(&listener, 1, 1500) == 0) connection.Send(OutcomeNotice{{kStep, query.call}});
   }
   EXPECT_EQ(outcome.get().step, kStep);
+}
+
+TEST_F(ClientTest, LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob) {
+  hidden_size_ = kMaxHiddenSize;  // Each request is a set of its own.
+  std::vector<std::size_t> row_counts;
+  Connect({.expert_function =
+               [&](const ExpertBatch& batch) {
+                 row_counts.push_back(batch.row_count);
+                 std::this_thread::sleep_for(2 * internal::BatchWaitPolicy::kMaxTurnTime);
+               },
+           .expert_concurrency = 1});
+  const Bytes row = MakeRow(kOne, hidden_size_);
+  for (const int rank : {0, 1}) {
+    const int request_count = 1 + rank;
+    for (int index = 0; index < request_count; ++index) {
+      nodes_[rank]->Send(ExpertRequest{.request_id = static_cast<std::uint64_t>(index),
+                                       .call = {kJob + rank, 0},
+                                       .slots = {{0, static_cast<ExpertId>(2 * rank), 1}},
+                                       .row = row,
+                                       .model_hash = model_hash_});
+    }
+    nodes_[rank]->Send(ExpertBatchEnd{});
+    for (int index = 0; index < request_count; ++index) nodes_[rank]->Receive<ExpertReply>();
+  }
+  client_->Abort();
+  EXPECT_THAT(row_counts, ElementsAre(1, 1, 1));
 }
 
 TEST_F(ClientTest, NeitherReadsNorSendsTheRowsOfPadding) {

@@ -84,7 +84,7 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
   if (rank.requests.empty()) waiting_ranks_.push_back(rank_index);
   for (ExpertRequests& requests : request_sets) {
     rank.queued_slot_count += requests.GetSlots().size();
-    rank.turns.RecordArrival(requests.GetJob());
+    RecordJob(requests.GetJob());
     if (!requests.HasHighPriority())
       rank.layers.RecordArrival(requests.GetJob(), requests.GetLayer());
     rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
@@ -92,6 +92,11 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
   lock.unlock();
   if (ends_wait) has_requests_.notify_all();
+}
+
+void ExpertService::RecordJob(JobId job) {
+  const JobId previous_job = std::exchange(latest_job_, job);
+  if (previous_job != 0 && previous_job != job) ++job_change_count_;
 }
 
 void ExpertService::CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
@@ -218,6 +223,8 @@ std::vector<JobId> ExpertService::ListLargeJobs(const Rank& rank) const {
 
 std::size_t ExpertService::SelectTurn(Rank& rank) {
   std::deque<QueuedRequests>& queue = rank.requests;
+  RecordJob(queue.front().requests.GetJob());
+  rank.turns.RecordJobChanges(job_change_count_);
   if (!rank.turns.IsShared()) return queue.size();
   const std::vector<JobId> large_jobs = ListLargeJobs(rank);
   const std::optional<int> layer = SelectLayer(rank, large_jobs);

@@ -75,6 +75,8 @@ class ExpertService {
     std::uint64_t end_batch_number = 0;  // It waits for the earlier batches.
   };
 
+  // Follows each arrival and precedes each batch, on any rank.
+  void RecordJob(JobId job);
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
   void WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
@@ -122,6 +124,8 @@ class ExpertService {
   AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  JobId latest_job_ = 0;                 
+  std::uint64_t job_change_count_ = 0;
   std::uint64_t batch_count_ = 0;
   std::vector<std::uint64_t> running_batch_numbers_;  // Ascending.
   std::deque<PendingReport> pending_reports_;

@@ -7,9 +7,9 @@
 
 namespace hulmesh::internal {
 
-void WorkerTurns::RecordArrival(JobId job) {
-  const JobId previous_job = std::exchange(latest_job_, job);
-  if (previous_job != 0 && previous_job != job) shared_batch_count_ = kRememberedBatchCount;
+void WorkerTurns::RecordJobChanges(std::uint64_t job_change_count) {
+  if (std::exchange(job_change_count_, job_change_count) != job_change_count)
+    shared_batch_count_ = kRememberedBatchCount;
 }
 
 std::vector<std::size_t> WorkerTurns::SelectBatch(std::span<const RequestSet> sets,

@@ -21,7 +21,9 @@ class WorkerTurns {
     std::size_t slot_count = 0;
   };
 
-  void RecordArrival(JobId job);
+  // `job_change_count` counts the worker's arrivals and batches, on any rank, whose job is not the
+  // previous one. The ranks share the worker's calls, so a job also waits for other ranks' batches.
+  void RecordJobChanges(std::uint64_t job_change_count);
   // False while one job has the worker to itself; its batches then need no limit.
   [[nodiscard]] bool IsShared() const { return shared_batch_count_ > 0; }
   // Returns the indexes of the next batch in `sets`, which is not empty. It has at least one set,
@@ -34,7 +36,7 @@ class WorkerTurns {
   static constexpr int kRememberedBatchCount = 64;
 
   JobTurns turns_{kTurnSlotCount, /*burst_amount=*/1024};  // In slots.
-  JobId latest_job_ = 0;
+  std::uint64_t job_change_count_ = 0;
   int shared_batch_count_ = 0;
 };
 

@@ -33,13 +33,12 @@ TEST(WorkerTurnsTest, HighPriorityGetsMostBatchesButNotAll) {
 
 TEST(WorkerTurnsTest, LimitsBatchesOnlyWhileAnotherJobIsRecent) {
   WorkerTurns turns;
-  turns.RecordArrival(1);
-  turns.RecordArrival(1);
+  turns.RecordJobChanges(0);
   EXPECT_FALSE(turns.IsShared());
-  turns.RecordArrival(2);
+  turns.RecordJobChanges(1);
   // Only one job's requests arrive from here on, but they still meet those of the other.
   for (int round = 0; round < 100; ++round) {
-    turns.RecordArrival(2);
+    turns.RecordJobChanges(1);
     std::ignore = turns.SelectBatch(Sets{{1, false, 1}}, 1);
     std::ignore = turns.SelectBatch(Sets{{1, false, 1}, {2, false, 1}}, 1);
   }
