@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import signal
 import subprocess
 import tempfile
 import weakref
@@ -25,6 +26,18 @@ rm -rf "$1"
 """
 
 
+def _run_process(command: list[str]) -> subprocess.CompletedProcess[str]:
+    """`subprocess` reports the exit code 0 if SIGCHLD is ignored, or if its handler has reaped the
+    child. A shell then appends the code to the output."""
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_DFL:
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+    shell = ["sh", "-c", '"$@"; printf "exit_code=%d" $?', "sh"]
+    process = subprocess.run([*shell, *command], capture_output=True, text=True, check=False)
+    process.stdout, _, exit_code = process.stdout.rpartition("exit_code=")
+    process.returncode = int(exit_code) if exit_code.isdigit() else process.returncode or 1
+    return process
+
+
 def run_program(*arguments: object, lock_path: object = None, **options: object) -> str:
     """Runs `hulmesh` with `options` as flags, and returns its output. Raises Error.
 
@@ -37,7 +50,7 @@ def run_program(*arguments: object, lock_path: object = None, **options: object)
         if value is not None:
             text = "false" if value is False else value
             command.append(flag if value is True else f"{flag}={text}")
-    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    process = _run_process(command)
     if process.returncode != 0:
         raise Error(process.stderr.strip() or f"{command} exited with code {process.returncode}")
     return process.stdout
@@ -138,8 +151,11 @@ class ClusterDirectory:
     def remove(self) -> None:
         """Calls `release` and, unless this is a forked child, waits for the watchdog."""
         self.release()
-        if os.getpid() == self._process_id and (exit_code := self._watchdog.wait()) != 0:
-            raise Error(f"hulmesh down in {self.path} exited with code {exit_code}")
+        if os.getpid() != self._process_id:
+            return
+        # With SIGCHLD ignored, the exit code is always 0.
+        if self._watchdog.wait() != 0 or self.path.exists():
+            raise Error(f"hulmesh down has failed for a cluster in {self.path}")
 
 
 # Garbage collection must not stop a cluster whose state directory is still in use.

@@ -209,3 +209,15 @@ def test_local_cluster_passes_false_flags():  # OP532
         assert json.loads((own.state_dir / "cluster.json").read_text())["fsync"] is False
     with pytest.raises(hulmesh.Error, match="--compression: false not in"):
         start_small_cluster("2x1x1", compression=False)
+
+
+def test_local_cluster_raises_for_an_invalid_setting_while_sigchld_is_ignored():
+    script = """
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+try:
+    hulmesh.LocalCluster("2x1x1", experts=8, top_k=64, hidden=64).stop()
+    print("no error")
+except hulmesh.Error as error:
+    print(error)
+"""
+    assert "top" in run_script(script, check=True).stdout
