@@ -20,7 +20,7 @@ forced membership and the skip. In place, a crash between the two would leave a 
 
 What turned out to survive, and what needed care:
 
-- A holder's copy carries its step number, so results of lost outcomes can still be fetched. Only a copy whose number was not synced yet is dropped.
+- A holder's copy carries its step number, so results of lost outcomes can still be fetched. A copy whose number was not synced yet needs the outcome.
 - The archive is searched chunk by chunk, and the gap has 4 billion. Marking all earlier steps as expired, but pinned for the last members, makes readers take the rest in one request.
 - The registry's recent steps may have expired on the holders during the lost steps, and would count as lost results. The recovery forgets them.
 - With one member, adding a second takes the quorum until that one runs. A joiner that crashes in between cannot remove its own entry, so it reuses it.
@@ -43,15 +43,27 @@ The archive's readers needed no change, since they already take all chunks befor
 
 ### Entries after the stored commit index
 
-etcd does not sync its commit index, and `--force-new-cluster` discards the entries after it ([ST581](bugs/ST581-import-omits-last-acknowledged-outcomes.md)). Only the last option was built.
+etcd does not sync its commit index, and `--force-new-cluster` discards the entries after it ([ST581](bugs/ST581-import-omits-last-acknowledged-outcomes.md)).
 
 | Option | Verdict |
 |---|---|
 | Always commit those entries in the copy | A deposed leader has entries that the other two have replaced. Its outcome would contradict an acknowledged one |
-| Import those that both old members have | The first member's data would have to stay until the second returns, which may never happen |
-| **Commit them if the recovered member had no entry of a later term** | Chosen. A quorum without the old member includes the recovered one, so no later term has committed anything without the old member |
+| Commit them if the recovered member had no entry of a later term | Built first. It needs only one old member, but a backup lacks the later term, and no check can tell a backup from a disk. That gave a wrong outcome |
+| **Import those that two members have** | Chosen. A committed entry stays on two members, so none differs from an entry that two have. The recovered member counts as one |
 
-`recover` still discards the survivor's own entries after its commit index: it cannot know the terms of the other two.
+The last option was first rejected because the first member's data would have to stay until the second returns. But its hashes suffice, since the second has the content.
+A backup can still be one of the two. It then has the entry from the leader of its own term, which commits it, unless the backup was taken while a later leader was repairing that log.
+
+### Until the import
+
+The absence of an outcome of a job that the recovery has ended or skipped proves nothing, so `Registry::MayLackOutcomes` says that while the skipped steps may have retained results.
+
+| Option for `get_outcome` | Verdict |
+|---|---|
+| No answer until the import | If the disks are really lost, each call would wait for its timeout |
+| **`ResultUnreachable` at once** | Chosen. A fetch says the same of these steps |
+
+A holder keeps such a sealed copy, and looks up the first call of each job every 5 s. An import writes no log entry, so nothing else would tell it. The recovery's pin now includes the gap; before, the next expiry deleted imported outcomes that an absent holder needed.
 
 ## Numbers after a missed recovery
 

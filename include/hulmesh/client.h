@@ -26,9 +26,9 @@ class ClientStep;
 enum class Priority : std::uint8_t { kNormal, kHigh };
 
 // Returns the id of this process's launch, or an empty string. It is HULMESH_LAUNCH_ID, or else
-// torchrun's --rdzv-id. A torchrun on one host needs neither, and each of its restarts has a new
-// id.
-[[nodiscard]] std::string FindLaunchId();
+// torchrun's --rdzv-id. A torchrun on one host needs neither. Each of its restarts has a new id,
+// unless it has an --rdzv-id and fewer processes than a job's `rank_count`, or only one.
+[[nodiscard]] std::string FindLaunchId(int rank_count = 0);
 
 struct ClientOptions {
   // The machines, on this host, whose tokens the client submits and whose experts it serves. A

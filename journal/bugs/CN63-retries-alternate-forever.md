@@ -17,6 +17,16 @@ Version 0.4.0 tried to infer a skip from labels, timeouts and hooks on the model
 
 With peers, a dispatch or a trainable step needs an iteration or a label, and a pass that trains experts needs an iteration or `Trainer`. [The design](../launch-and-batch-identity.md) says why other calls need neither, and what remains.
 
+## What remains
+
+Neither case has a fix that keeps the correct programs running.
+
+- A DeepEP rank that skips a batch makes the same calls, with the same arguments but for its tokens, as one whose batch has those tokens. The interface has no argument that could differ.
+- A process that skips one change of its experts and the evaluation after it runs "change, pass", like its peers. Counting changes, by version counters or by a hash of the weights, gives 1 on both sides. It also has no meaning across
+  processes, which own different experts and may rightly change only some. Refusing every evaluation outside an iteration would end generation after training.
+
+`tests/pytorch/test_python_torch_unnamed_batches.py` has an expected failure for each.
+
 ## Cost
 
 Such programs must name their batches. An iteration takes two steps without tokens; a label costs nothing.

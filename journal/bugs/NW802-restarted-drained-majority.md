@@ -10,16 +10,17 @@ On a ring of 9, machines 2-8 are drained and stopped. Machines 3-7 start before 
 
 ## Cause
 
-The second clause of `HasQuorum` counts drained machines.
+The second clause of `HasQuorum` counted drained machines.
 
 ## Fix
 
-Open. Untried: require an undrained machine in that clause, unless the log is idle. The takeover by size must keep the same measure, or NW800 returns.
+A majority of all machines is a quorum only if it is also one of the undrained machines. Any other majority takes over like an evicted side: by its size if it has no fewer undrained machines, or once the log is idle.
+The change only removes immediate takeovers, so the sides of NW800 cannot alternate.
 
 ## Cost
 
-None.
+If the last members are dead, a mostly drained majority serves after about 20 s, and not at once.
 
 ## Test
 
-None in the suite.
+`DrainedMachinesTest.RestartedMajorityTakesOverOnlyFromDeadMembers`.

@@ -23,20 +23,20 @@ See [the design](../etcd-recovery.md#old-members-that-return).
 The first version blocked `up` on the old host of any member that had moved after a recovery: etcd panics if `--force-new-cluster` meets the member's own removal. The history checker found it.
 Such data is now skipped, since the quorum that removed the member has its outcomes (`test_member_that_moves_after_a_recovery_leaves_no_data`).
 
+Until the import, `get_outcome` raised `ResultExpired` for those steps, and a holder that started in that time dropped a copy whose step number it had not synced. Both took a missing outcome for an expired one.
+Now the first raises `ResultUnreachable`, and the holder keeps the copy; see [the design](../etcd-recovery.md#until-the-import).
+
 ## What remains
 
-Only the `ResultExpired` was reproduced; the rest is from reading.
-
-- Until the import, `get_outcome` raises `ResultExpired` for those steps. A holder on another host that starts in that time drops a copy whose step number it had not synced.
-- The last outcomes of crashed members need a proof that they were not replaced; see [ST581](ST581-import-omits-last-acknowledged-outcomes.md).
-- Placements, drains and `configure` changes of the old branch are not merged. Nor is the data of a host that a spare has replaced.
+Placements, drains and `configure` changes of the old branch are not merged, since the recovered one may have changed the same. Nor is the data of a host that a spare has replaced.
+A client that has stayed connected through the recovery still gets `ResultExpired` for its own open steps.
 
 ## Cost
 
-A copy of the old data, and a start of etcd on it, once for each old member.
+A copy of the old data, and a start of etcd on it, once for each old member. One trailing field of the snapshot. After a recovery, the sealed copies of calls without an outcome stay for the retention period.
 
 ## Test
 
 `test_outcomes_of_old_members_are_copied_before_their_data_may_be_deleted` in `tests/etcd/test_recovery_branches.py`. The earlier expected failure deleted both disks itself, so it showed [U1](U1-recovery-lacks-missed-entries.md), and moved there.
 
-`test_outcome_of_the_old_members_has_not_expired_before_its_import` in `tests/etcd/test_open_etcd_bugs.py` is an expected failure for the `ResultExpired` that remains.
+`test_outcome_of_the_old_members_is_unreachable_until_its_import` there, and `RepairTest.SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported`, cover the time before the import.

@@ -21,6 +21,9 @@ So branches from different members are disjoint with any clock. See [the design]
 
 Two branches in one partition are separated only by the clock's offset, which repeats after 22.6 days. That takes two disks of one member index. Every machine that saw the other branch must be lost too, or it stops. The survivor's inputs then equal those of a history without that branch.
 
+No rule ends this. Two copies of one disk give a recovery the same input but for the clock, and neither branch can learn of the other. A branch needs a range of 5 x 10^11 numbers, of which 2^53 has 18,014, while the
+number of disks and of times is unbounded. So two of them share a range under any deterministic rule, and a random choice only makes that less likely. Partitions by etcd's member id were rejected for the same reason: ids are random, and copies share one.
+
 ## Cost
 
 Step numbers after a recovery are six times as large, and stay below 2^53 for 700 recoveries. A member that missed a recovery may need a second `recover`; the nodes say so.

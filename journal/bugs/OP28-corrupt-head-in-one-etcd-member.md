@@ -19,10 +19,14 @@ Each value has a checksum of its key and content, and a read needs the same answ
 A member with a wrong checksum there has no vote, whatever the majority says. A member verifies its whole database at its start and after each snapshot, and marks itself. The answer to a write is no longer a sole vote, since it has no such evidence.
 `recover` deletes corrupt entries, which all members would otherwise inherit. See [the design](../etcd-corruption.md).
 
+A key whose *number* is corrupt stays in its directory, and only the member's own scan finds it. Until that ended on one of two members that shared it, they reported an old outcome as expired.
+But the log says which chunks of the archive exist. So a lookup that misses one of those now repeats its read, and lets other lookups go first.
+
 ## What remains
 
-- A key whose *number* is corrupt stays in its directory, and only the member's own scan finds it. Until that ends on one of two members that share it, they can report an old outcome as expired.
-- Corruption that leaves no wrong checksum, such as of a page header or of a value from before 0.4.0, still needs the third member. `test_node_waits_for_third_member_while_two_differ` shows that the node then waits.
+Corruption that leaves no wrong checksum, such as of a page header or of a value from before 0.4.0, still needs the third member, and no root takes over without it.
+Two members that differ, each with valid checksums, are the same evidence whichever of them is corrupt. The higher head is no safe choice, since a member whose conditions read a corrupt key applies writes that the others reject.
+`test_node_waits_for_third_member_while_two_differ` shows that the node waits.
 
 ## Cost
 
@@ -32,4 +36,4 @@ A member with a wrong checksum there has no vote, whatever the majority says. A 
 
 `test_root_takes_over_while_the_third_member_is_down`, `test_two_members_with_the_same_corrupt_key_do_not_outvote_the_third` and `test_recovery_passes_no_corrupt_key_to_the_new_members` in `tests/etcd/test_etcd_corruption.py`, and `ReadQuorumTest`.
 
-`tests/etcd/test_open_etcd_bugs.py` has an expected failure for each case that remains. Only `--runxfail` runs that of the corrupt number, which pauses the scans.
+`DecisionLogTest.MissingKeyOfARetainedOutcomeIsNoProofOfItsExpiry` covers the corrupt number. `tests/etcd/test_open_etcd_bugs.py` has an expected failure for what remains.

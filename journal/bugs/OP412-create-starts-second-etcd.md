@@ -20,6 +20,9 @@ A new directory probes etcd's ports on all other hosts too. It joins a quorum th
 
 If all moved members are down, the host sees what it saw at the first start, and creates a cluster. The other hosts report it as another one.
 
+No fix exists that keeps `deferred` hosts. In both histories the host has an empty disk, the same file and credentials, and no answer from any other host. The first start must succeed, since a deferred host need not exist yet, so the second does too.
+Evidence of the first start would have to be on the lost disk, on a silent host, or in the command, where `--create` says the opposite.
+
 ## Cost
 
 Up to 1 s at the first start of a host with a member, if a host of the file is silent.

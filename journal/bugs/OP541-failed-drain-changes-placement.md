@@ -1,19 +1,30 @@
 # OP541: a failed `drain` or `undrain` leaves a changed placement
 
-**Open.**
-
 ## Found by
 
 Independent testing of the operator's tools.
 
 ## Symptom
 
-If the workers have no free slot, the command needs two placement changes. When a `load_fn` raises in the second, the command exits with 1, but the first has dropped replicas. After `undrain`, a machine that is still drained can be the only host of experts.
+If the workers have no free slot, the command needs two placement changes. When a `load_fn` raised in the second, the command exited with 1, but the first had dropped replicas for good. After `undrain`, a machine that was still drained could be the only host of experts.
 
 ## Cause
 
-As read from the code: `InstallPlacement` applies the changes one by one, and neither `Drainer::Drain` nor `Undrain` reverts the completed ones.
+`InstallPlacement` applied the changes one by one, and nothing reverted the completed ones. `drain` then ended the drain, with which the root forgets the earlier placement.
+
+## Fix
+
+`InstallPlacement` reverts its own changes after a failure, so `place --apply` does too.
+
+## What remains
+
+The reversal needs loads too. If a full worker can load nothing, it cannot regain the replica that it had to drop before its first load, and nothing shows that earlier.
+The machines then stay drained, the message says that a part of the placement is in use, and `undrain` restores the earlier one once loads work.
+
+## Cost
+
+A command can end up to 10 s after its `--timeout`.
 
 ## Test
 
-`test_command_that_fails_in_its_second_change_keeps_the_placement` in `tests/placement/test_open_placement_bugs.py`, an expected failure.
+`tests/placement/test_failed_changes.py`. Its expected failure shows what remains.

@@ -20,6 +20,9 @@ While etcd does not answer, the node that polls for the host probes etcd's ports
 
 If the members have moved to deferred hosts whose addresses this host never had, it needs `up --host-file`, which the message now says. Its neighbors know them, but no message carries records outside etcd, and it may have no link to a member without them.
 
+Taking the address from a neighbor's connection was considered, and not built. Only one end of a link dials, so a host that dials all of its links to the new hosts is never contacted.
+And the handshake's digest has both addresses on purpose, to keep a replaced host out. A fix needs a further authenticated message, from the hosts of etcd's members to each absent host.
+
 ## Cost
 
 96 connection attempts in each poll of a host while etcd is down.

@@ -15,7 +15,8 @@ In a cluster that was ever recovered, the import ran the data of every removed m
 ## Fix
 
 `move-etcd` first stores the member's id in etcd, and `recover` deletes all such ids. The import skips data whose write-ahead log has a stored id.
-If the log's header is corrupt too, or a recovery follows the move, the data must still be deleted by hand.
+If the log's header is corrupt too, the stored member index and host identify the data, since a host has one directory for a member.
+After a recovery that follows the move, corrupt data must still be moved away by hand: the survivor may have seen only the start of the move, so the member may have voted in an old quorum.
 
 ## Cost
 

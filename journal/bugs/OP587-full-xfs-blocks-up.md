@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None in the suite, since it needs `mkfs.xfs`. The reproduction on a loop device was rerun.
+`test_up_creates_its_lock_on_a_full_disk` in `tests/operations/test_cluster_lifecycle.py` injects the error with strace. The reproduction on XFS was rerun by hand.

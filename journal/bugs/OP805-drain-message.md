@@ -10,11 +10,11 @@ The first `drain` of a dead host failed and left it drained. The host returned, 
 
 ## Cause
 
-`Drainer::Drain` reverts only `newly_drained`, but its message names all machines.
+`Drainer::Drain` reverts only `newly_drained`, but its message named all machines.
 
 ## Fix
 
-Open. The message should name those that stay drained.
+The message names the machines that stay drained apart from the others.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None in the suite.
+`test_repeated_drain_that_fails_says_that_the_machine_stays_drained` in `tests/placement/test_failed_changes.py`.

@@ -14,20 +14,19 @@ After `recover`, the two old members acknowledged 30 steps and were killed. `up`
 
 ## Fix
 
-`recover` stores the Raft term of its member's last entry in etcd. If an old member's log has entries after its commit index, the import runs a second copy in which they are committed.
-It copies their outcomes if the stored term is not later than theirs; see [the design](../etcd-recovery.md#entries-after-the-stored-commit-index). Otherwise, or if version 0.5.0 has run `recover`, `up` names the steps, and says to move the data instead of deleting it.
+`recover` and the import each run a second copy of a member's data, in which those entries are committed, and record the hashes of their outcomes in etcd. An outcome is copied once two members have recorded it.
+See [the design](../etcd-recovery.md#entries-after-the-stored-commit-index).
 
-Two old members may have different entries that neither has committed. The first import then wins, and the second ends at the first step with another call.
+The first fix instead compared Raft terms with the recovered member. That took its data as the latest state of the third voter, which is false for a backup: `up` then copied the uncommitted outcome of a deposed leader.
 
 ## What remains
 
-The proof takes the recovered member's data as the latest state of the third voter. That is false for a restored backup, or if the old members have replaced that voter.
-If the old member was also a deposed leader that never rejoined, its uncommitted outcomes are imported, and those that the other two have committed for these steps are not.
+An outcome after the commit index of the only member that ever returns is not copied. Its log is the same whether the two others have committed or replaced that outcome, so this is [U1](U1-recovery-lacks-missed-entries.md).
 
 ## Cost
 
-A second copy and start of etcd for a member that has crashed, and a read of its log. One key for each recovery.
+A second copy and start of etcd for a member that has crashed, also in `recover`. One key of 8 bytes an outcome for each such member.
 
 ## Test
 
-`test_outcomes_after_the_stored_commit_index_are_copied`, `test_data_with_outcomes_that_may_have_been_replaced_must_be_kept` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied` in `tests/etcd/test_recovery_branches.py`. The case of the last one with a backup is an expected failure for what remains.
+`test_outcomes_after_the_stored_commit_index_are_copied`, `test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied`, with and without a backup, in `tests/etcd/test_recovery_branches.py`.

@@ -6,7 +6,7 @@ Review of the manual. It was then reproduced: one member is down, a step commits
 
 ## Symptom
 
-`get_outcome` raises `ResultExpired` for an acknowledged step. Placements, drains and `configure` changes of that time are undone.
+`get_outcome` raises `ResultUnreachable`, and later `ResultExpired`, for an acknowledged step. Placements, drains and `configure` changes of that time are undone.
 
 ## Cause
 

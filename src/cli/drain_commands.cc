@@ -54,6 +54,8 @@ class Drainer {
           [&](PlacementState& state) { return ComputeDrainedRows(state); }, /*is_for_drain=*/true);
     } catch (const OutcomeUnknown& error) {
       ThrowUnfinishedDrain(error);
+    } catch (const PlacementNotRestored& error) {
+      ThrowUnfinishedDrain(error);  // The root keeps the earlier placement only while it lasts.
     } catch (const Error& error) {
       // Their tokens are refused in any case, and no durable step commits unless they stay drained.
       if (is_stop_possible && (machines_ & status_.members).IsEmpty() &&
@@ -65,7 +67,7 @@ class Drainer {
       if (!is_stop_possible ||
           !(ListHosts(requests_.GetPlacement(limits).rows) & machines_).IsEmpty()) {
         requests_.SetDrained(newly_drained, false, limits);
-        throw Error(fmt::format("machines {} stay in service{}: {}", machines_.ToString(),
+        throw Error(fmt::format("{}{}: {}", DescribeRevertedDrain(newly_drained),
                                 is_stop_possible ? ", because their experts cannot move" : "",
                                 error.what()));
       }
@@ -95,10 +97,17 @@ class Drainer {
                 [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
       WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
                 [&] { return !NeedsLostRank(rows, hosts); });
-      InstallPlacement(
-          requests_, snapshot_.config, limits_,
-          [&](PlacementState& state) { return ComputeRestoredRows(rows, state); },
-          /*is_for_drain=*/true);
+      try {
+        InstallPlacement(
+            requests_, snapshot_.config, limits_,
+            [&](PlacementState& state) { return ComputeRestoredRows(rows, state); },
+            /*is_for_drain=*/true);
+      } catch (const PlacementNotRestored& error) {
+        throw Error(
+            fmt::format("machines {} stay drained, but have experts again, and are not safe to "
+                        "stop; repeat the command: {}",
+                        hosts.ToString(), error.what()));
+      }
     }
     requests_.SetDrained(machines_, false, limits_);
     fmt::print("Machines {} are in service.\n", machines_.ToString());
@@ -177,6 +186,18 @@ class Drainer {
     throw Error(fmt::format(
         "machines {} are drained, but not safe to stop; repeat the command, or run undrain: {}",
         machines_.ToString(), cause.what()));
+  }
+
+  [[nodiscard]] std::string DescribeRevertedDrain(const MachineSet& newly_drained) const {
+    std::vector<std::string> parts;
+    if (!newly_drained.IsEmpty())
+      parts.push_back(fmt::format("machines {} stay in service", newly_drained.ToString()));
+    if (newly_drained != machines_) {
+      parts.push_back(
+          fmt::format("machines {} stay drained until an undrain, but are not safe to stop",
+                      (machines_ - newly_drained).ToString()));
+    }
+    return fmt::to_string(fmt::join(parts, ", and "));
   }
 
   // Such a worker is known to serve, or to be blocked, only once it answers or the step ends.

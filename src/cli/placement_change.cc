@@ -11,6 +11,8 @@ namespace {
 
 // The node that answers can be behind the root.
 constexpr std::chrono::milliseconds kRetryInterval{50};
+// For the reversal of changes, even if their own timeout has passed.
+constexpr Timeout kMinRestoreTimeout{10};
 
 std::vector<HostLists> ListLayers(const ClusterConfig& config, const PlacementRows& rows,
                                   std::size_t layer_count) {
@@ -114,6 +116,49 @@ bool HaveSameHosts(const PlacementState& left, const PlacementState& right) {
   return left.serving_hosts == right.serving_hosts && left.basis.drained == right.basis.drained &&
          left.ListHostGroups({}) == right.ListHostGroups({}) &&
          left.status.failing_replicas == right.status.failing_replicas;
+}
+
+// The consecutive changes of one command.
+struct AppliedChanges {
+  PlacementRows initial_rows;
+  PlacementRows latest_rows;
+};
+
+// As InstallPlacement, but a failure leaves `changes`.
+void ApplyChanges(internal::ClusterRequests& requests, const ClusterConfig& config,
+                  const internal::RequestLimits& limits,
+                  const std::function<PlacementRows(PlacementState&)>& compute_rows,
+                  bool is_for_drain, std::optional<AppliedChanges>& changes) {
+  PlacementState state = QueryPlacementState(requests, config, limits);
+  PlacementRows target = compute_rows(state);
+  while (true) {
+    const PlacementRows rows = PlanFirstChange(state, target);
+    std::exception_ptr error;
+    try {
+      if (requests.ApplyPlacement(rows, limits, state.basis, is_for_drain)) {
+        if (rows == target) return;
+        if (!changes || changes->latest_rows != state.config.placement)
+          changes = {state.config.placement};
+        changes->latest_rows = rows;
+      }
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error&) {
+      if (internal::GetRemainingTime(limits.deadline) < std::chrono::seconds(1)) throw;
+      error = std::current_exception();
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+    Require<Error>(!limits.IsExpired(), "timeout: the placement or the machines keep changing");
+    PlacementState next = QueryPlacementState(requests, config, limits);
+    const bool has_same_hosts = HaveSameHosts(state, next);
+    if (error && has_same_hosts) std::rethrow_exception(error);
+    if (has_same_hosts && next.config.placement == rows) {
+      next.slot_limits = state.slot_limits;
+    } else {
+      target = compute_rows(next);
+    }
+    state = std::move(next);
+  }
 }
 
 }  // namespace
@@ -223,31 +268,30 @@ void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& 
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,
                       bool is_for_drain) {
-  PlacementState state = QueryPlacementState(requests, config, limits);
-  PlacementRows target = compute_rows(state);
-  while (true) {
-    const PlacementRows rows = PlanFirstChange(state, target);
-    std::exception_ptr error;
+  std::optional<AppliedChanges> changes;
+  try {
+    ApplyChanges(requests, config, limits, compute_rows, is_for_drain, changes);
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (const Error& error) {
+    if (!changes) throw;
+    const auto restore_rows = [&](PlacementState& state) {
+      if (changes->latest_rows != state.config.placement) return state.config.placement;
+      // A worker without a callback gets its experts back. The root verifies that it has them.
+      std::ranges::replace(state.slot_limits, 0, kUnlimitedSlotCount);
+      return changes->initial_rows;
+    };
     try {
-      if (requests.ApplyPlacement(rows, limits, state.basis, is_for_drain) && rows == target)
-        return;
-    } catch (const OutcomeUnknown&) {
-      throw;
-    } catch (const Error&) {
-      if (internal::GetRemainingTime(limits.deadline) < std::chrono::seconds(1)) throw;
-      error = std::current_exception();
+      ApplyChanges(requests, config,
+                   {std::max(limits.deadline, internal::MakeDeadline(kMinRestoreTimeout))},
+                   restore_rows, is_for_drain, changes);
+    } catch (const Error& restore_error) {
+      throw PlacementNotRestored(
+          fmt::format("{}; a part of the new placement is in use, and may have fewer replicas, "
+                      "since its reversal has failed too: {}",
+                      error.what(), restore_error.what()));
     }
-    std::this_thread::sleep_for(kRetryInterval);
-    Require<Error>(!limits.IsExpired(), "timeout: the placement or the machines keep changing");
-    PlacementState next = QueryPlacementState(requests, config, limits);
-    const bool has_same_hosts = HaveSameHosts(state, next);
-    if (error && has_same_hosts) std::rethrow_exception(error);
-    if (has_same_hosts && next.config.placement == rows) {
-      next.slot_limits = state.slot_limits;
-    } else {
-      target = compute_rows(next);
-    }
-    state = std::move(next);
+    throw;
   }
 }
 

@@ -54,10 +54,17 @@ struct PlacementState {
                                                 const std::vector<HostGroup>& groups,
                                                 const ReplicaSet& failing_replicas);
 
+// A change has failed, and the earlier ones of the same InstallPlacement could not be reverted.
+class PlacementNotRestored : public Error {
+ public:
+  using Error::Error;
+};
+
 // Installs the result of `compute_rows`, in as many changes as the workers' slots need. It is
 // called again whenever its state has changed, and may raise the `slot_limits` of that state.
 // Throws Error before the first change if the result cannot be reached, and else as
-// Client::ApplyPlacement does.
+// Client::ApplyPlacement does. A failure reverts the earlier changes, unless another requester has
+// changed the placement since; it throws PlacementNotRestored if that fails too.
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,

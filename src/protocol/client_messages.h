@@ -372,7 +372,8 @@ struct CallAbandoned {
 struct OutcomeExpired {
   static constexpr auto kType = ClientMessageType::kOutcomeExpired;
   CallId call;
-  HULMESH_FIELDS(call)
+  bool is_unreachable = false;  // See Registry::MayLackOutcomes. A later query may then succeed.
+  HULMESH_FIELDS(call, is_unreachable)
 };
 
 struct SlotAssignment {

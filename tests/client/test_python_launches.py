@@ -55,6 +55,10 @@ def test_client_with_peers_needs_a_launch_id(cluster, connect_pair, variables): 
         ({"TORCHELASTIC_RUN_ID": "old"}, {"TORCHELASTIC_RUN_ID": "new"}),
         ({"TORCHELASTIC_RUN_ID": "old"}, {"HULMESH_LAUNCH_ID": "new"}),
         (ONE_AGENT | {"TORCHELASTIC_RUN_ID": "old"}, {"TORCHELASTIC_RESTART_COUNT": "1"}),
+        (
+            ONE_AGENT | {"TORCHELASTIC_RUN_ID": "old", "WORLD_SIZE": "2"},
+            {"TORCHELASTIC_RESTART_COUNT": "1"},
+        ),
         (ONE_AGENT, {"TORCHELASTIC_ERROR_FILE": "/logs/none_b/attempt_0/1/error.json"}),
     ],
 )
@@ -92,8 +96,8 @@ def test_timeout_names_the_launch_id_if_a_rank_has_never_connected(connect_pair)
         client.exchange({}, timeout=4)
 
 
-@pytest.mark.xfail(strict=False, reason="JB576: a restart of several processes is a new launch")
 def test_restarted_torchrun_of_two_processes_shares_a_job_with_another_one(monkeypatch):
+    """JB576."""
     monkeypatch.delenv("HULMESH_LAUNCH_ID")
     for name, value in (ONE_AGENT | {"TORCHELASTIC_RUN_ID": "run", "WORLD_SIZE": "2"}).items():
         monkeypatch.setenv(name, value)

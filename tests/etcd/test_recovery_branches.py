@@ -1,6 +1,5 @@
 """Members that have missed a `recover` lose no outcome, and repeat no step number."""
 
-import base64
 import os
 import shutil
 import signal
@@ -55,13 +54,9 @@ def test_outcomes_of_old_members_are_copied_before_their_data_may_be_deleted(
     assert_outcomes_are_known(hosts, steps)
 
 
-def crash_old_members_after_steps(hosts):
+def run_steps_and_kill_members(hosts, names):
     """Kills both before they store the last commit index. Returns the tickets and step numbers."""
-    hosts.start_all()
-    hosts.stop_all()
-    hosts.run("a", "recover", "--accept-loss")
-    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
-    pid_paths = list(hosts.directory.glob("[bc]/etcd/*/*pid"))
+    pid_paths = list(hosts.directory.glob(f"[{names}]/etcd/*/*pid"))
     assert len(pid_paths) == 2
     process_ids = [int(path.read_text().split()[0]) for path in pid_paths]
     steps = []
@@ -73,13 +68,17 @@ def crash_old_members_after_steps(hosts):
             os.kill(process_id, signal.SIGKILL)
         client.close(wait=False)
     hosts.stop_all()
-    start_recovered_member(hosts, "a")
     return steps
 
 
 def test_outcomes_after_the_stored_commit_index_are_copied(create_hosts, tmp_path):
     hosts = create_hosts("--replicas=2")
-    steps = crash_old_members_after_steps(hosts)
+    hosts.start_all()
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    steps = run_steps_and_kill_members(hosts, "bc")
+    start_recovered_member(hosts, "a")
     for member, name in enumerate("bc", 1):
         data_path = tmp_path / name / f"etcd/{member}/data"
         hosts.assert_refused(name, f"Delete {data_path} ", "up")
@@ -88,28 +87,7 @@ def test_outcomes_after_the_stored_commit_index_are_copied(create_hosts, tmp_pat
     assert_outcomes_are_known(hosts, steps)
 
 
-def test_data_with_outcomes_that_may_have_been_replaced_must_be_kept(create_hosts, tmp_path):
-    hosts = create_hosts("--replicas=2")
-    steps = crash_old_members_after_steps(hosts)
-    # A recovery by version 0.5.0 has recorded no term.
-    key = base64.b64encode(b"hulmesh/recovered_term/0").decode()
-    assert hosts.post_to_etcd(0, "kv/deleterange", {"key": key})["deleted"] == "1"
-    message = hosts.run("b", "up", check=False).stderr
-    if "Delete " not in message:  # On a slow machine, the commit index may be complete.
-        assert f"to {steps[-1][1]} may have been acknowledged" in message
-        return
-    for member, name in enumerate("bc", 1):
-        shutil.rmtree(tmp_path / name / f"etcd/{member}/data")
-        hosts.run(name, "up")
-    assert_outcomes_are_known(hosts, steps)
-
-
-BACKUP_LACKS_TERM = pytest.mark.xfail(
-    strict=False, run=False, raises=AssertionError, reason="ST581: a backup lacks the later term"
-)
-
-
-@pytest.mark.parametrize("uses_backup", [False, pytest.param(True, marks=BACKUP_LACKS_TERM)])
+@pytest.mark.parametrize("uses_backup", [False, True])
 def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path, uses_backup):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")
@@ -118,10 +96,11 @@ def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp
     leader = member_ids.index(statuses[0]["leader"])
     leader_name, follower_names = "abc"[leader], "abc".replace("abc"[leader], "")
     with hulmesh.connect(tmp_path / "d", [0]) as client:
-        client.submit(make_batches(client, 1)).result()
+        first_step = client.submit(make_batches(client, 1))
+        first_step.result()
         for path in tmp_path.glob(f"[{follower_names}]/etcd/*/*pid"):
             os.kill(int(path.read_text().split()[0]), signal.SIGKILL)
-        client.submit(make_batches(client, 2))
+        ticket = client.submit(make_batches(client, 2)).ticket
         time.sleep(0.5)  # The leader appends the outcome, and has no quorum for it.
         client.close(wait=False)
     hosts.stop_all()
@@ -136,11 +115,48 @@ def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp
         (tmp_path / "backup").rename(data_path)
     hosts.run(follower_names[0], "recover", "--accept-loss")
     start_recovered_member(hosts, follower_names[0])
-    message = hosts.run(leader_name, "up", check=False).stderr
-    # On a slow machine, the outcome may not have reached the leader.
-    if "steps 1 to 1 may have been acknowledged, or replaced" not in message:
-        logs = "".join(path.read_text() for path in (tmp_path / leader_name).glob("*.log"))
-        assert "copied 0 outcomes" in logs
+    hosts.assert_refused(leader_name, "Delete ", "up")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "de")
+    with hulmesh.connect(tmp_path / "d") as client:
+        assert client.get_outcome(first_step.ticket).step == 0
+        with pytest.raises(hulmesh.ResultUnreachable):
+            client.get_outcome(ticket)
+
+
+def test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it(
+    create_hosts, tmp_path
+):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    hosts.run("c", "fault", "kill", "--etcd-member=2")
+    steps = run_steps_and_kill_members(hosts, "ab")
+    hosts.run("a", "recover", "--accept-loss")
+    start_recovered_member(hosts, "a")
+    hosts.assert_refused("b", "Delete ", "up")
+    for path in ("b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    assert_outcomes_are_known(hosts, steps)
+
+
+def test_outcome_of_the_old_members_is_unreachable_until_its_import(create_hosts, tmp_path):  # OP11
+    hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
+    run_in_parallel(hosts.start, "abcde")
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bcde")
+    with hulmesh.connect(tmp_path / "d", [0]) as client:
+        step = client.submit(make_batches(client, 1))
+        number = step.result().step
+    hosts.stop_all()
+    start_recovered_member(hosts, "a")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "de")
+    with hulmesh.connect(tmp_path / "d") as client:
+        with pytest.raises(hulmesh.ResultUnreachable, match="run `hulmesh up` on their hosts"):
+            client.get_outcome(step.ticket)
+        for name in "bc":
+            hosts.assert_refused(name, "Delete ", "up")
+        assert client.get_outcome(step.ticket).step == number
 
 
 def test_third_recovery_reuses_no_step_number(create_hosts, tmp_path):
@@ -178,7 +194,10 @@ def test_outcome_survives_the_loss_of_both_members_that_have_it(create_hosts, tm
     assert_outcomes_are_known(hosts, steps)
 
 
-def test_member_that_moves_after_a_recovery_leaves_no_data(create_hosts, tmp_path):
+@pytest.mark.parametrize("has_corrupt_header", [False, True])  # OP586
+def test_member_that_moves_after_a_recovery_leaves_no_data(
+    create_hosts, tmp_path, has_corrupt_header
+):
     hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
     hosts.start_all()
     hosts.stop_all()
@@ -192,8 +211,10 @@ def test_member_that_moves_after_a_recovery_leaves_no_data(create_hosts, tmp_pat
         hosts.run(name, "up")
         assert not (tmp_path / name / f"etcd/{member}").exists()
     hosts.run("c", "down")
-    with open(tmp_path / "c/etcd/2/data/member/snap/db", "r+b") as database:
-        database.write(bytes(8192))
+    data_path = tmp_path / "c/etcd/2/data/member"
+    for path in [data_path / "snap/db", *data_path.glob("wal/*.wal")][: 1 + has_corrupt_header]:
+        with open(path, "r+b") as file:
+            file.write(bytes(8192))
     hosts.run("a", "move-etcd", "--member=2")
     hosts.run("c", "up")
     assert not (tmp_path / "c/etcd/2").exists()

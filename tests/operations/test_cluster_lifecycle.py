@@ -197,6 +197,19 @@ def test_up_restarts_a_process_that_ends_while_it_waits(run_up, state_directory,
     assert read_pid(state_directory / process_path) != pid
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_up_creates_its_lock_on_a_full_disk(run_up, run_hulmesh, hulmesh_path, state_directory):
+    """OP587: on XFS, even an empty file needs free blocks."""
+    run_up("--torus=1x1x1", "--experts=8")
+    run_hulmesh("down", "--state-dir", state_directory)
+    flags = [f"--trace-path={state_directory}/commands.lock", "--inject=openat:error=ENOSPC:when=1"]
+    command = ["strace", *flags, hulmesh_path, "up", "--state-dir", state_directory]
+    process = subprocess.run(command, capture_output=True, text=True)
+    if "(INJECTED)" not in process.stderr:
+        pytest.skip(f"ptrace is not permitted: {process.stderr}")
+    assert process.returncode == 0, process.stderr
+
+
 # `down` sends signal 0, SIGSTOP and SIGKILL to each of 11 processes.
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 @pytest.mark.parametrize("kill_call_number", [17, 28])

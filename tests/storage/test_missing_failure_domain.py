@@ -87,3 +87,13 @@ def test_dead_host_stays_drained_although_its_experts_cannot_move(create_hosts):
         experts = hosts.get_status()["unhosted_experts"]
         result = client.exchange(batches, allow_refused=True)
         assert_refuses_only(result[0], batches[0], experts, run_scaling_expert)
+
+
+@pytest.mark.xfail(strict=True, raises=hulmesh.StepFailed, reason="ST820: P3 and P4 conflict")
+def test_death_of_the_only_machine_of_the_second_host_fails_no_step(create_hosts):
+    hosts = create_hosts("--replicas=3", torus="1x1x3", a="z=0-1 etcd", b="z=2")
+    hosts.start_all()
+    signal_nodes(hosts, "b", signal.SIGKILL)
+    wait_for_members(hosts, 2)
+    with hulmesh.connect(hosts.directory / "a", [0]) as client:
+        client.exchange(make_batches(client, 5), timeout=60)

@@ -1,7 +1,10 @@
 """`vllm serve` and an expert server join a running cluster, with vLLM's Transformers back end."""
 
+import contextlib
 import json
+import urllib.error
 
+import pytest
 import torch
 import transformers
 from vllm_support import (
@@ -17,8 +20,8 @@ from vllm_support import (
 import hulmesh
 
 
-def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
-    torch.manual_seed(0)
+def save_model(path, seed):
+    torch.manual_seed(seed)
     config = transformers.OlmoeConfig(
         vocab_size=256,
         hidden_size=128,
@@ -30,26 +33,55 @@ def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
         eos_token_id=0,
         initializer_range=0.1,
     )
-    model = save_tokenizer(tmp_path / "model")
+    model = save_tokenizer(path)
     transformers.OlmoeForCausalLM(config).to(torch.bfloat16).save_pretrained(model)
-    environment = make_environment(tmp_path)
+    return model
+
+
+@contextlib.contextmanager
+def start_engine_and_expert_server(tmp_path, environment, model, expert_server_model):
     sizes = {"experts": 4, "top_k": 2, "hidden": 128, "layers": 2}
     with hulmesh.LocalCluster("2x1x1", expert_mode="client", **sizes) as cluster:
         options = json.dumps({"state_dir": str(cluster.state_dir), "rank": 1})
         flags = ("--load-format=hulmesh", f"--model-loader-extra-config={options}")
-        server_arguments = ("hulmesh.vllm.expert_server", model, "--rank=0")
+        server_arguments = ("hulmesh.vllm.expert_server", expert_server_model, "--rank=0")
         server_arguments += (f"--state-dir={cluster.state_dir}",)
         with (
             start_plain_server(tmp_path, environment, model, *flags) as engine,
-            start_plain_server(tmp_path, environment, model) as plain,
             Server(tmp_path, environment, *server_arguments, has_port=False) as expert_server,
         ):
-            expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
-            answers = []
-            for server in (engine, plain):
-                server.wait_for_port()
-                answers.append([complete_prompt(server.get_url(), each) for each in PROMPTS])
+            yield engine, expert_server
+
+
+def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
+    model = save_model(tmp_path / "model", seed=0)
+    environment = make_environment(tmp_path)
+    with (
+        start_engine_and_expert_server(tmp_path, environment, model, model) as (
+            engine,
+            expert_server,
+        ),
+        start_plain_server(tmp_path, environment, model) as plain,
+    ):
+        expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
+        answers = []
+        for server in (engine, plain):
+            server.wait_for_port()
+            answers.append([complete_prompt(server.get_url(), each) for each in PROMPTS])
     assert "rank=1 serves model_id=olmoe-" in engine.read_log()
     assert expert_server.process.returncode == 0
     assert "Hulmesh:" not in plain.read_log()
     assert_equal_within_rounding(*answers)
+
+
+# It waits for the timeout of a request.
+@pytest.mark.xfail(run=False, raises=TimeoutError, reason="CN414: engines start in any order")
+def test_engine_whose_peer_has_another_checkpoint_fails_its_request(tmp_path, monkeypatch):
+    models = [save_model(tmp_path / f"model{seed}", seed) for seed in (0, 1)]
+    environment = make_environment(tmp_path)
+    with start_engine_and_expert_server(tmp_path, environment, *models) as (engine, expert_server):
+        expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
+        engine.wait_for_port()
+        monkeypatch.setattr("vllm_support.TIMEOUT_SECONDS", 60)
+        with pytest.raises(urllib.error.HTTPError):
+            complete_prompt(engine.get_url(), PROMPTS[0])

@@ -202,7 +202,15 @@ std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, const S
   std::optional<Outcome> outcome;
   Timeout idle_timeout = kNodeTimeout;  // An old outcome takes several reads from etcd.
   const auto handle_message = [&](const ClientMessageView& message) {
-    if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(call);
+    if (message.type == ClientMessageType::kOutcomeExpired) {
+      Require<ResultUnreachable>(
+          !Decode<OutcomeExpired>(message.body).is_unreachable,
+          "call {} of job {} may have an outcome that `hulmesh recover` has missed. If the other "
+          "etcd members have their data, run `hulmesh up` on their hosts, and ask again; "
+          "otherwise it is lost",
+          call.index, call.job);
+      throw MakeExpiredError(call);
+    }
     if (message.type == ClientMessageType::kCallAbandoned) return true;
     if (message.type != ClientMessageType::kOutcomeNotice) return false;
     const auto notice = Decode<OutcomeNotice>(message.body);

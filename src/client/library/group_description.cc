@@ -111,7 +111,8 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
           "job of their own",
           world.ToString(), ranks.ToString());
 
-  const std::string launch_id = options.launch_id.empty() ? FindLaunchId() : options.launch_id;
+  const std::string launch_id =
+      options.launch_id.empty() ? FindLaunchId(world.GetCount()) : options.launch_id;
   Require(ranks == world || !launch_id.empty(),
           "world={} has ranks of other clients, so this client needs the id of its launch, or it "
           "could pair with a process of another; pass launch_id, set HULMESH_LAUNCH_ID or give "

@@ -59,7 +59,8 @@ Registry MakeRecoveredRegistry(Registry registry, UnixMilliseconds now, int memb
   registry.results.SkipSteps({known_step_count, registry.decided_step_count}, machine_count);
   registry.repairs.ForgetPeriods(machine_count);
   // Readers of the archive stop at the expired steps, and so never walk through the gap.
-  registry.retention.PinOutcomes(registry.members, known_step_count);
+  // The pin includes the gap, whose outcomes may be imported later.
+  registry.retention.PinOutcomes(registry.members, registry.decided_step_count);
   registry.retention.ApplyEntry(
       {registry.decided_step_count},
       {registry.position, registry.decided_step_count, registry.serving_milliseconds}, {});

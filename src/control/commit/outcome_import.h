@@ -8,10 +8,20 @@ namespace hulmesh {
 // from the etcd of `source`, which has continued without that recovery. The root writes no such
 // chunk, so it may run meanwhile. Returns the number of added outcomes. Throws Error if a chunk
 // keeps changing, or the source's steps are above the skipped ones.
-//
-// If `may_be_uncommitted`, the source's last outcomes may differ from those that another source has
-// added. The import then ends at the first step with another call, so no call gets two outcomes.
 std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader& source,
-                                    const HistoryReader& destination, bool may_be_uncommitted);
+                                    const HistoryReader& destination);
+
+// The outcomes in an etcd member's log after its stored commit index. They may have been
+// acknowledged, or replaced by the two other members.
+struct OutcomeTail {
+  int member = 0;
+  std::vector<Outcome> outcomes;
+};
+
+// Records the hashes of `tail` in `destination`, under etcd's id of its member. Then copies those
+// of its skipped outcomes that another member has recorded too: a committed outcome stays on two
+// members, so none can differ from one that two others have. Returns the number of added outcomes.
+std::uint64_t ImportOutcomeTail(const LogLimits& limits, const OutcomeTail& tail,
+                                std::string_view member_id, const HistoryReader& destination);
 
 }  // namespace hulmesh

@@ -47,8 +47,38 @@ void OutcomeLookup::SelectIndexPage(Lookup& lookup, std::uint64_t end_chunk,
   lookup.begin_chunk = end_chunk > first_retained_chunk + chunk_count ? end_chunk - chunk_count : 0;
 }
 
+RangeSet OutcomeLookup::ListRetainedChunks() const {
+  const Registry& registry = replica_.GetRegistry();
+  const auto& skipped_ranges = registry.results.skipped_steps.GetRanges();
+  // Before a recovery's first step, even pinned outcomes may be lost.
+  const StepId first_step = std::max<StepId>(
+      registry.format1_step_count, skipped_ranges.empty() ? 0 : skipped_ranges.back().end);
+  const std::uint64_t chunk_length = limits_.archive_chunk_length;
+  const RangeSet steps = registry.retention.GetRetainedSteps(registry.decided_step_count);
+  RangeSet chunks;
+  for (const auto& [begin, end] : steps.GetRanges()) {
+    const RangeSet::Range range{
+        std::max(begin, first_step) / chunk_length,
+        std::min(end + chunk_length - 1, registry.decided_step_count) / chunk_length};
+    if (first_step < end && range.begin < range.end) chunks.InsertRange(range);
+  }
+  return chunks;
+}
+
+void OutcomeLookup::DeferFirstLookup() {
+  lookups_.splice(lookups_.end(), lookups_, lookups_.begin());
+  retry_time_ = now_ + EtcdCall::kRetryInterval;
+}
+
+void OutcomeLookup::Poll() {
+  etcd_call_.Poll(now_);
+  if (now_ < retry_time_) return;
+  retry_time_ = kNever;
+  StartNextRequest();
+}
+
 void OutcomeLookup::StartNextRequest() {
-  if (etcd_call_.IsBusy() || lookups_.empty()) return;
+  if (etcd_call_.IsBusy() || lookups_.empty() || retry_time_ != kNever) return;
   const Lookup& lookup = lookups_.front();
   etcd_call_.Start({.reads = {lookup.chunk ? KeyRange{MakeKey(KeySpace::kArchive, *lookup.chunk)}
                                            : MakeKeyRange(KeySpace::kIndex, lookup.begin_chunk,
@@ -59,6 +89,7 @@ void OutcomeLookup::StartNextRequest() {
 void OutcomeLookup::HandleEtcdResponse(const EtcdResponse& response) {
   if (!etcd_call_.AcceptResponse(response)) return;
   if (const std::optional<std::uint64_t> chunk = lookups_.front().chunk) {
+    if (response.values.empty() && ListRetainedChunks().Contains(*chunk)) return DeferFirstLookup();
     HandleChunk(*chunk, response.values.empty()
                             ? std::vector<Outcome>{}
                             : Decode<std::vector<Outcome>>(response.values[0].value));
@@ -82,6 +113,15 @@ void OutcomeLookup::HandleIndexPage(const std::vector<KeyValue>& indexes) {
     }
   }
   if (first.chunk) return;
+  RangeSet found_chunks;
+  for (const KeyValue& index : indexes) found_chunks.Insert(ParseKeyNumber(index.key));
+  const RangeSet retained_chunks = ListRetainedChunks();
+  for (const auto& [begin, end] : retained_chunks.GetRanges()) {
+    for (auto chunk = std::max(begin, first.begin_chunk); chunk < std::min(end, first.end_chunk);
+         ++chunk) {
+      if (!found_chunks.Contains(chunk)) return DeferFirstLookup();
+    }
+  }
   if (!has_passed_first_call) {
     SelectIndexPage(first, first.begin_chunk,
                     std::min(kMaxPageLength, 4 * (first.end_chunk - first.begin_chunk)));

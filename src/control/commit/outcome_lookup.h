@@ -10,6 +10,7 @@ namespace hulmesh {
 
 // Finds outcomes among a replica's recent ones, and otherwise in etcd's archive. A call is located
 // through the chunks' indexes, from the newest one. One response serves all lookups that it can.
+// A missing key that the log still retains is corrupt, and proves no expiry, so it is read again.
 class OutcomeLookup : public OutcomeFinder {
  public:
   // The references must outlive the lookup. `now` is the node's clock.
@@ -22,8 +23,10 @@ class OutcomeLookup : public OutcomeFinder {
 
   // Ignores the responses to other requests. Throws CorruptData.
   void HandleEtcdResponse(const EtcdResponse& response);
-  void Poll() { etcd_call_.Poll(now_); }
-  [[nodiscard]] Time GetNextDeadline() const { return etcd_call_.GetNextDeadline(); }
+  void Poll();
+  [[nodiscard]] Time GetNextDeadline() const {
+    return std::min(etcd_call_.GetNextDeadline(), retry_time_);
+  }
 
  private:
   struct Lookup {
@@ -37,6 +40,10 @@ class OutcomeLookup : public OutcomeFinder {
   };
 
   void SelectIndexPage(Lookup& lookup, std::uint64_t end_chunk, std::uint64_t chunk_count) const;
+  // Returns the chunks that etcd must have, each with its index.
+  [[nodiscard]] RangeSet ListRetainedChunks() const;
+  // Lets the other lookups go first, after a delay.
+  void DeferFirstLookup();
   void StartNextRequest();
   void HandleIndexPage(const std::vector<KeyValue>& indexes);
   void HandleChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes);
@@ -46,6 +53,7 @@ class OutcomeLookup : public OutcomeFinder {
   EtcdCall etcd_call_;
   const Time& now_;
   std::list<Lookup> lookups_;  // The request in flight is that of the first.
+  Time retry_time_ = kNever;
 };
 
 }  // namespace hulmesh

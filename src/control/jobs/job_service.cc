@@ -37,7 +37,7 @@ JobService::JobService(const ClusterState& state, const LogLimits& limits, Trans
       calls_(state.machine, state.config, state.registry.jobs, exchange, clients, outbox_, now),
       non_durable_calls_(state, exchange, clients, outbox_, now),
       sessions_(state, calls_, exchange, clients, outbox_, now),
-      notifier_(state.registry.jobs, outcomes, clients, outbox_),
+      notifier_(state.registry, outcomes, clients, outbox_),
       aggregator_(state.machine, state.registry.jobs, outbox_),
       broadcasts_(state.registry.jobs),
       serving_clock_(limits, state.config.unclaimed_retention) {}

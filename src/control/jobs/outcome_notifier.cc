@@ -36,12 +36,13 @@ bool OutcomeNotifier::AnswerQuery(ConnectionId connection, const OutcomeQuery& q
   }
   if (!is_decided) return false;
   const StepId first_step = query.client == 0 ? 0 : abandoned.GetForgottenEndStep();
-  finder_.FindOutcome(query.call, [&clients = clients_, connection, call = query.call,
-                                   first_step](const Outcome* outcome) {
+  finder_.FindOutcome(query.call, [&clients = clients_, &registry = registry_, connection,
+                                   call = query.call, first_step](const Outcome* outcome) {
     if (outcome != nullptr && outcome->step >= first_step) {
       clients.SendMessage(connection, OutcomeNotice{*outcome});
     } else {
-      clients.SendMessage(connection, OutcomeExpired{call});
+      clients.SendMessage(connection, OutcomeExpired{call, outcome == nullptr &&
+                                                               registry.MayLackOutcomes(call.job)});
     }
   });
   return true;

@@ -5,17 +5,22 @@
 
 #include "control/jobs/client_channel.h"
 #include "control/jobs/job_messages.h"
-#include "control/registry/job_table.h"
+#include "control/registry/registry.h"
 
 namespace hulmesh {
 
 // Sends each call's outcome to the connections that wait for it.
 class OutcomeNotifier {
  public:
-  // The references must outlive the notifier, and `clients` must outlive the requests to `finder`.
-  OutcomeNotifier(const JobTable& jobs, OutcomeFinder& finder, ClientChannel& clients,
+  // The references must outlive the notifier, and `registry` and `clients` must outlive the
+  // requests to `finder`.
+  OutcomeNotifier(const Registry& registry, OutcomeFinder& finder, ClientChannel& clients,
                   JobOutbox& outbox)
-      : jobs_(jobs), finder_(finder), clients_(clients), outbox_(outbox) {}
+      : registry_(registry),
+        jobs_(registry.jobs),
+        finder_(finder),
+        clients_(clients),
+        outbox_(outbox) {}
 
   void AddWaiter(ConnectionId connection, const OutcomeQuery& query);
   void HandleConnectionClosed(ConnectionId connection);
@@ -32,6 +37,7 @@ class OutcomeNotifier {
   bool AnswerQuery(ConnectionId connection, const OutcomeQuery& query);
   Waiters::iterator RemoveWaiter(Waiters::iterator waiter);
 
+  const Registry& registry_;
   const JobTable& jobs_;
   OutcomeFinder& finder_;
   ClientChannel& clients_;

@@ -26,7 +26,7 @@ class OutcomeNotifierTest : public testing::Test, public ClientChannel, public O
   Registry registry_;
   JobOutbox outbox_;
   std::map<ConnectionId, ClientMessageType> answers_;
-  OutcomeNotifier notifier_{registry_.jobs, *this, *this, outbox_};
+  OutcomeNotifier notifier_{registry_, *this, *this, outbox_};
 };
 
 TEST_F(OutcomeNotifierTest, GivesTheOutcomeOfASuccessorToNoWaiterOfTheReplacedClient) {

@@ -30,10 +30,15 @@ MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& 
   });
 }
 
+bool HasMajority(const MachineSet& component, const MachineSet& expected_machines) {
+  return 2 * (component & expected_machines).GetCount() > expected_machines.GetCount();
+}
+
 bool HasQuorum(const MachineSet& component, const MachineSet& members,
-               const MachineSet& expected_machines) {
+               const MachineSet& expected_machines, const MachineSet& drained) {
   return 2 * (component & members).GetCount() >= members.GetCount() ||
-         2 * (component & expected_machines).GetCount() > expected_machines.GetCount();
+         (HasMajority(component, expected_machines) &&
+          HasMajority(component, expected_machines - drained));
 }
 
 std::optional<LinkId> FindBridgeLink(const Topology& topology, const EpochRecord& record,

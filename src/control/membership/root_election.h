@@ -14,12 +14,15 @@ namespace hulmesh {
                                         const LinkStateDatabase& link_states,
                                         const EpochRecord& record, const MachineSet& component);
 
+// `expected_machines` omit the absent ones, which would otherwise evict a smaller serving cluster
+// before it has linked to them.
+[[nodiscard]] bool HasMajority(const MachineSet& component, const MachineSet& expected_machines);
+
 // Half of the latest `members` suffice, since the side that loses the compare-and-swap has none of
 // the new members. A majority of `expected_machines` suffices too, in case the last members never
-// return. Those omit the absent machines, which would otherwise evict a smaller serving cluster
-// before it has linked to them.
+// return, if it is also one of those that are not `drained`.
 [[nodiscard]] bool HasQuorum(const MachineSet& component, const MachineSet& members,
-                             const MachineSet& expected_machines);
+                             const MachineSet& expected_machines, const MachineSet& drained);
 
 // Returns a link to the one machine that connected `component` to the other members of `record`, if
 // `component` has half of the members without that machine. If that machine is alive, its side has

@@ -91,7 +91,8 @@ bool ControlPlane::IsNeighborCutOff(Port port) const {
   const Topology& topology = state_.config.topology;
   const MachineSet component = state_.link_states.FindUnsuspectedComponent();
   return !component.Contains(topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine) &&
-         HasQuorum(component, state_.view.members, state_.GetExpectedMachines());
+         HasQuorum(component, state_.view.members, state_.GetExpectedMachines(),
+                   state_.record.drained);
 }
 
 void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, ByteView message) {

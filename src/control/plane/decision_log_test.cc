@@ -143,6 +143,23 @@ TEST_F(DecisionLogTest, FindsEveryRetainedOutcomeByStepAndByCall) {
   EXPECT_FALSE(FindOutcome(3, CallId{1, 51}));
 }
 
+TEST_F(DecisionLogTest, MissingKeyOfARetainedOutcomeIsNoProofOfItsExpiry) {
+  StartCluster();
+  RunSteps(101);
+  for (const KeySpace space : {KeySpace::kIndex, KeySpace::kArchive}) {
+    auto entry = store.values.extract(MakeKey(space, 0));
+    std::optional<bool> is_found;
+    machines[3]->control.FindOutcome(
+        CallId{1, 0}, [&](const Outcome* outcome) { is_found = outcome != nullptr; });
+    EXPECT_TRUE(FindOutcome(3, StepId{50}));
+    RunFor(std::chrono::seconds(2));
+    EXPECT_EQ(is_found, std::nullopt);
+    store.values.insert(std::move(entry));
+    ASSERT_TRUE(RunUntil([&] { return is_found.has_value(); }));
+    EXPECT_EQ(is_found, true);
+  }
+}
+
 TEST_F(DecisionLogTest, FindsNoOutcomeForCallThatEndedJobNeverMade) {
   StartCluster();
   RunSteps(2);

@@ -84,7 +84,8 @@ bool Leadership::HasQuorum(const MachineSet& component) const {
   // Directly after an upgrade from format version 1, the registry has members but no record.
   MachineSet members = state_.record.epoch != 0 ? state_.view.members : state_.registry.members;
   if (members.IsEmpty()) members = state_.config.GetInitialMachines();
-  return hulmesh::HasQuorum(component, members, state_.GetExpectedMachines());
+  return hulmesh::HasQuorum(component, members, state_.GetExpectedMachines(),
+                            state_.record.drained);
 }
 
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {
@@ -114,8 +115,8 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   if (state_.is_member)
     return first_read_time_ + compute_delay((component & state_.view.members).GetCount());
   // New processes may not have linked to the members yet, and the hosts of a starting cluster wait
-  // for each other.
-  if (!has_been_member_) return kNever;
+  // for each other. A majority lacks its quorum only because it is drained.
+  if (!has_been_member_ && !HasMajority(component, state_.GetExpectedMachines())) return kNever;
   // Each such takeover raises the number of members, which HasQuorum counts too, so two sides
   // cannot alternate. Drained machines alone are no reason for one.
   const MachineSet machines = SelectMembers(component) & state_.GetExpectedMachines();

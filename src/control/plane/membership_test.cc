@@ -122,6 +122,27 @@ TEST_F(MembershipTest, SidesDoNotAlternateIfTheLargerOneIsMostlyDrained) {
   EXPECT_EQ(ReadHead().epoch, epoch);
 }
 
+TEST(DrainedMachinesTest, RestartedMajorityTakesOverOnlyFromDeadMembers) {
+  TestCluster cluster(MakeTorus({9, 1, 1}));
+  cluster.StartAllMachines();
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  const MachineSet drained({{2, 3, 4, 5, 6, 7, 8}});
+  cluster.machines[0]->control.ForwardToRoot(1,
+                                             EncodeClientMessage(DrainRequest{1, drained, true}));
+  for (const MachineId id : {5, 4, 6, 3, 7, 2, 8}) {
+    cluster.RunFor(5s);
+    cluster.StopMachine(id);
+  }
+  cluster.RunFor(5s);
+  const Epoch epoch = cluster.ReadHead().epoch;
+  for (const MachineId id : {3, 4, 5, 6, 7}) cluster.StartMachine(id);
+  cluster.RunFor(60s);
+  EXPECT_EQ(cluster.ReadHead().epoch, epoch);
+  for (const MachineId id : {0, 1}) cluster.StopMachine(id);
+  cluster.RunFor(40s);
+  EXPECT_TRUE(cluster.machines[5]->state.is_member);
+}
+
 TEST_F(MembershipTest, SideThatCannotRecordItsLossesGivesNoStatus) {
   is_store_reachable = false;
   CutLink(MakeLinkId(1, 0));

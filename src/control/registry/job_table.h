@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/range_set.h"
 #include "control/registry/abandoned_calls.h"
 #include "control/registry/iteration_table.h"
 #include "control/registry/job.h"
@@ -41,6 +42,8 @@ class JobTable {
   void ApplyEntry(const JobEnded& entry);
   // For a recovery of the log. Any job below `next_job_id` then counts as ended.
   void EndAllJobs(JobId next_job_id) {
+    for (const Job& job : jobs_) recovered_jobs.Insert(job.id);
+    recovered_jobs.InsertRange({next_job_id_, next_job_id});
     jobs_.clear();
     two_call_jobs.clear();
     first_starts.clear();
@@ -49,6 +52,9 @@ class JobTable {
   void EvictRanks(const MachineSet& members);
   // Requires that the job exists.
   [[nodiscard]] Job& GetJob(JobId id);
+
+  // A trailing field of the snapshot: the jobs that a recovery of the log has ended or skipped.
+  RangeSet recovered_jobs;
 
  private:
   std::vector<Job> jobs_;

@@ -57,7 +57,13 @@ struct Registry {
   RepairHistory repairs;
   SettingOverrides setting_overrides;
   LogPosition recovery_position = 0;  // At which the latest recovery has continued the log.
-  MachineSet joined_machines;         // The members of all epochs.
+
+  // True if the absence of an outcome of `job` proves nothing: etcd members that a recovery has
+  // omitted may have it, and its results may still be retained.
+  [[nodiscard]] bool MayLackOutcomes(JobId job) const {
+    return jobs.recovered_jobs.Contains(job) && results.MayRetainSkippedStep();
+  }
+  MachineSet joined_machines;  // The members of all epochs.
 
   void ApplyEntry(const LogEntry& entry);
 };

@@ -51,7 +51,11 @@ std::optional<StepId> ResultRetention::FindOldestUnlistedStep(
   RangeSet unlisted_steps = skipped_steps;
   const std::vector<StepRun>& runs = cluster_window_.runs;
   unlisted_steps.InsertRange({0, runs.empty() ? decided_step_count : runs.front().steps.begin});
-  for (const RangeSet::Range& range : unlisted_steps.GetRanges()) {
+  return FindOldestRetainedStep(unlisted_steps);
+}
+
+std::optional<StepId> ResultRetention::FindOldestRetainedStep(const RangeSet& steps) const {
+  for (const RangeSet::Range& range : steps.GetRanges()) {
     StepId step = std::max(range.begin, std::min(first_unexpired_step_, first_recent_step_));
     if (const auto released = released_steps_.FindRange(step)) step = released->end;
     if (step < range.end) return step;

@@ -60,6 +60,10 @@ class ResultRetention {
   // Returns the oldest step that may have a retained result although ListRecentSteps omits it.
   [[nodiscard]] std::optional<StepId> FindOldestUnlistedStep(
       std::uint64_t decided_step_count) const;
+  // Returns whether a step that a recovery has skipped may have a retained result.
+  [[nodiscard]] bool MayRetainSkippedStep() const {
+    return FindOldestRetainedStep(skipped_steps).has_value();
+  }
   [[nodiscard]] StepId GetFirstRecentStep() const { return first_recent_step_; }
   // An older step that is not recent has expired, even if no client has received its results.
   [[nodiscard]] StepId GetFirstUnexpiredStep() const { return first_unexpired_step_; }
@@ -110,6 +114,7 @@ class ResultRetention {
     HULMESH_FIELDS(step_count, milliseconds)
   };
 
+  [[nodiscard]] std::optional<StepId> FindOldestRetainedStep(const RangeSet& steps) const;
   void LimitClusterWindow(std::uint64_t max_step_count);
   void ForgetOldReleases(const MachineSet& members);
   void ExpireAbsentJobs(const JobTable& jobs);

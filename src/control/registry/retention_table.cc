@@ -11,6 +11,13 @@ RangeSet RetentionTable::GetPinnedSteps() const {
   return steps;
 }
 
+RangeSet RetentionTable::GetRetainedSteps(std::uint64_t decided_step_count) const {
+  RangeSet steps;
+  steps.InsertRange({expired_step_count_, decided_step_count});
+  for (const OutcomePin& pin : pins_) steps.InsertRange({pin.begin_step, pin.end_step});
+  return steps;
+}
+
 RangeSet::Range RetentionTable::GetPinnedSteps(MachineId member) const {
   const auto pin = std::ranges::find(member_pins, member, &MemberOutcomesPinned::machine);
   return pin == member_pins.end() ? RangeSet::Range() : pin->steps;

@@ -42,6 +42,8 @@ class RetentionTable {
   [[nodiscard]] RangeSet GetPinnedSteps() const;
   // Returns those of the machine's latest MemberOutcomesPinned.
   [[nodiscard]] RangeSet::Range GetPinnedSteps(MachineId member) const;
+  // Returns the steps that have not expired, or that have been pinned since before their expiry.
+  [[nodiscard]] RangeSet GetRetainedSteps(std::uint64_t decided_step_count) const;
   [[nodiscard]] std::uint64_t GetExpiredStepCount() const { return expired_step_count_; }
 
   void ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,

@@ -269,7 +269,7 @@ void KillEtcdMembersWithoutData(const StateDirectory& state_directory,
   }
 }
 
-// Precedes the start of the nodes, which drop a copy whose outcome etcd lacks.
+// Precedes the start of the nodes, so that they find the outcomes of their copies at once.
 void ImportOutcomesOfRemovedMembers(const StateDirectory& state_directory,
                                     const Deployment& deployment, const fs::path& executable) {
   for (const int member : ListLocalMembersWithData(state_directory, deployment)) {

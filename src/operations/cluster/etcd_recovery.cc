@@ -40,9 +40,31 @@ std::string MakeCurrentMemberKey(std::string_view member_id) {
   return fmt::format("current_member/{}", member_id);
 }
 
-// Has the term of the last entry of the member from which a log with `registry` was recovered.
-std::string MakeRecoveredTermKey(const Registry& registry) {
-  return fmt::format("recovered_term/{}", registry.recovery_position);
+struct CurrentMemberRecord {
+  std::int32_t member = 0;
+  std::int32_t host_index = 0;  // From which it moves.
+  HULMESH_FIELDS(member, host_index)
+};
+
+KeyRange MakeCurrentMemberRange() {
+  return {MakeCurrentMemberKey("0"), MakeCurrentMemberKey(":")};  // ':' follows '9'.
+}
+
+// Returns whether the local data of `member` is that of a member with a CurrentMemberRecord.
+bool IsCurrentMember(const StateDirectory& state_directory, int member,
+                     const HistoryReader& current) {
+  std::string member_id;
+  try {
+    member_id = ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id;
+  } catch (const IoError&) {
+    // A host has one directory for a member, and older data must leave it before a member joins.
+    const Bytes record =
+        Encode(CurrentMemberRecord{member, LoadDeployment(state_directory).local_host_index});
+    const EtcdResponse response = current.RunRequest({.reads = {MakeCurrentMemberRange()}});
+    if (std::ranges::count(response.values, record, &KeyValue::value) > 0) return true;
+    throw;
+  }
+  return !current.RunRequest({.reads = {{MakeCurrentMemberKey(member_id)}}}).values.empty();
 }
 
 // It is on the file system of the member's data, which may have its own disk.
@@ -162,18 +184,54 @@ bool RunIsolatedCopy(const StateDirectory& state_directory, const StateDirectory
   return true;
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member,
-                              std::uint64_t last_term) {
+// Calls `action` with a reader of an isolated copy. The other parameters and the result are those
+// of RunIsolatedCopy.
+bool ReadIsolatedCopy(const StateDirectory& state_directory, const ClusterConfig& config,
+                      int member, const fs::path& executable, bool commits_tail,
+                      const std::function<void(const HistoryReader&)>& action) {
+  const StateDirectory scratch(GetScratchPath(state_directory, member));
+  // The caller may itself be the process of the member's pid file.
+  return RunIsolatedCopy(
+      state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member), commits_tail,
+      [&](BlockingEtcdClient& etcd) {
+        action(HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
+      });
+}
+
+// Returns the latest outcomes of the member's whole log, or none if it ends at its commit index.
+std::vector<Outcome> ReadLastOutcomes(const StateDirectory& state_directory,
+                                      const ClusterConfig& config, int member,
+                                      const fs::path& executable) {
+  std::vector<Outcome> outcomes;
+  if (ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).IsEmpty()) return outcomes;
+  ReadIsolatedCopy(state_directory, config, member, executable, /*commits_tail=*/true,
+                   [&](const HistoryReader& copy) {
+                     const std::deque<Outcome>& recent = copy.GetReplica().GetRecentOutcomes();
+                     outcomes.assign(recent.begin(), recent.end());
+                   });
+  return outcomes;
+}
+
+// Returns the number of added outcomes.
+std::uint64_t ImportTail(const StateDirectory& state_directory, int member,
+                         std::vector<Outcome> last_outcomes, std::uint64_t committed_step_count,
+                         const HistoryReader& current) {
+  std::erase_if(last_outcomes,
+                [&](const Outcome& outcome) { return outcome.step < committed_step_count; });
+  return ImportOutcomeTail({}, {member, std::move(last_outcomes)},
+                           ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id,
+                           current);
+}
+
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member) {
   const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   const LogRecovery recovery =
       PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
                       ReadWallClock() / std::chrono::milliseconds(1), member);
   for (const EtcdRequest& request : recovery.requests) etcd.RunRequest(request);
   etcd.RunRequest(
-      {.puts = {{kRecoveredSettingsKey, Encode(true)},
-                {kRecoveredDeploymentKey, Encode(true)},
-                {MakeRecoveredTermKey(reader.GetReplica().GetRegistry()), Encode(last_term)}},
-       .deletions = {{MakeCurrentMemberKey("0"), MakeCurrentMemberKey(":")}}});  // ':' follows '9'.
+      {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}},
+       .deletions = {MakeCurrentMemberRange()}});
   const HistoryReader check(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
                  "etcd has not stored the recovered log; nothing was changed");
@@ -201,57 +259,25 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
   }
 }
 
-// Returns whether no entry that was committed can differ from `tail`, of a log with `registry`.
-// Only a later term could have replaced one, with the two other members as its quorum. The
-// recovered one of them would then have an entry of that term.
-bool IsTailUncontradicted(const EtcdLogTail& tail, const Registry& registry,
-                          const HistoryReader& current) {
-  const EtcdResponse response = current.RunRequest({.reads = {{MakeRecoveredTermKey(registry)}}});
-  return !response.values.empty() &&
-         Decode<std::uint64_t>(response.values[0].value) <= tail.last_term;
-}
-
 // Imports the outcomes up to the stored commit index, and then those of the log's tail. Returns
 // their number.
 std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const ClusterConfig& config,
                                int member, const fs::path& executable,
                                const HistoryReader& current) {
-  const StateDirectory scratch(GetScratchPath(state_directory, member));
-  const auto read_copy = [&](bool commits_tail, const auto& action) {
-    // The caller may itself be the process of the member's pid file.
-    return RunIsolatedCopy(
-        state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member), commits_tail,
-        [&](BlockingEtcdClient& etcd) {
-          action(
-              HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
-        });
-  };
   std::uint64_t imported_count = 0;
-  std::uint64_t committed_step_count = 0;
+  LogHead head;
   // If the member's log has its removal, the quorum that has removed it has all its outcomes.
-  const bool has_run = read_copy(/*commits_tail=*/false, [&](const HistoryReader& old) {
-    imported_count = ImportSkippedOutcomes({}, old, current, /*may_be_uncommitted=*/false);
-    committed_step_count = old.GetHead().cursor.decided_step_count;
-  });
-  const EtcdLogTail tail = ReadEtcdLogTail(GetEtcdWalPath(state_directory, member));
-  if (has_run && !tail.IsEmpty()) {
-    read_copy(/*commits_tail=*/true, [&](const HistoryReader& old) {
-      const std::uint64_t step_count = old.GetHead().cursor.decided_step_count;
-      if (old.GetHead().cluster_id != current.GetHead().cluster_id ||
-          step_count == committed_step_count ||
-          !current.GetReplica().GetRegistry().results.skipped_steps.Contains(step_count - 1)) {
-        return;
-      }
-      Require<Error>(
-          IsTailUncontradicted(tail, old.GetReplica().GetRegistry(), current),
-          "its outcomes of steps {} to {} may have been acknowledged, or replaced by the "
-          "other two members, so no repetition copies them. All earlier ones are copied; "
-          "to continue without these, move that directory elsewhere",
-          committed_step_count, step_count - 1);
-      imported_count += ImportSkippedOutcomes({}, old, current, /*may_be_uncommitted=*/true);
-    });
+  const bool has_run = ReadIsolatedCopy(state_directory, config, member, executable,
+                                        /*commits_tail=*/false, [&](const HistoryReader& old) {
+                                          imported_count = ImportSkippedOutcomes({}, old, current);
+                                          head = old.GetHead();
+                                        });
+  if (has_run && head.cluster_id == current.GetHead().cluster_id) {
+    imported_count += ImportTail(state_directory, member,
+                                 ReadLastOutcomes(state_directory, config, member, executable),
+                                 head.cursor.decided_step_count, current);
   }
-  fs::remove_all(scratch.GetRoot());
+  fs::remove_all(GetScratchPath(state_directory, member));
   return imported_count;
 }
 
@@ -268,9 +294,20 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   ReleaseStartReserve(state_directory);
   EtcdRecoveryResult result;
   const StateDirectory scratch(GetScratchPath(state_directory, member));
+  std::vector<Outcome> last_outcomes;
+  try {
+    last_outcomes = ReadLastOutcomes(state_directory, config, member, executable);
+  } catch (const Error& error) {
+    // They only confirm those of another member, and the recovery is the last resort.
+    AppendToClusterLog(
+        state_directory,
+        fmt::format("cannot read the entries of etcd member {} after its commit index: {}", member,
+                    error.what()));
+  }
   const auto rewrite_copy = [&](BlockingEtcdClient& etcd) {
-    result = RewriteLog(config, etcd, member,
-                        ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).last_term);
+    result = RewriteLog(config, etcd, member);
+    ImportTail(state_directory, member, last_outcomes, result.known_step_count,
+               HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
     DeleteCorruptEntries(scratch, member);
     WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
   };
@@ -297,7 +334,9 @@ void RecordCurrentEtcdMember(const StateDirectory& state_directory, int member) 
   EtcdGateway gateway(addresses, state_directory.GetCredentialsDirectory());
   if (const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member)) {
     BlockingEtcdClient(deployment, state_directory, kImportRequestTimeout)
-        .RunRequest({.puts = {{MakeCurrentMemberKey(entry->id), Encode(true)}}});
+        .RunRequest({.puts = {{MakeCurrentMemberKey(entry->id),
+                               Encode(CurrentMemberRecord{
+                                   member, deployment.etcd_host_indexes.at(member)})}}});
   }
 }
 
@@ -312,9 +351,7 @@ void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member
     const HistoryReader current(config, {},
                                 std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
     if (current.GetReplica().GetRegistry().results.skipped_steps.IsEmpty()) return;
-    const std::string member_id =
-        ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id;
-    if (!etcd.RunRequest({.reads = {{MakeCurrentMemberKey(member_id)}}}).values.empty()) return;
+    if (IsCurrentMember(state_directory, member, current)) return;
     const std::uint64_t imported_count =
         ImportFromCopies(state_directory, config, member, executable, current);
     WritePrivateFile(marker_path, "");

@@ -6,6 +6,7 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxStoredReleaseRangeCount = 4096;  // Those of the latest steps.
+constexpr Duration kLookupInterval = std::chrono::seconds(5);
 
 RangeSet::Range JoinRanges(RangeSet::Range first, RangeSet::Range second) {
   return {std::min(first.begin, second.begin), std::max(first.end, second.end)};
@@ -59,6 +60,10 @@ void CopyCatalog::DropCorruptCopy(ResultId id) {
 
 void CopyCatalog::ApplyOutcome(CopyNumber number, const Outcome* outcome) {
   const Seal seal = *store_.FindSeal(number);
+  if (outcome == nullptr && registry_.MayLackOutcomes(seal.call.job)) {
+    unresolved_copies_.emplace(seal.call, number);
+    return;
+  }
   if (outcome == nullptr || !outcome->Includes(seal.rank, seal.epoch)) {
     store_.DropCopy(number);
     return;
@@ -80,6 +85,33 @@ void CopyCatalog::IdentifyCopy(CopyNumber number) {
                                 --unidentified_count_;
                                 ApplyOutcome(number, outcome);
                               });
+}
+
+std::vector<ResultId> CopyCatalog::PollUnresolvedCopies(Time now) {
+  if (!unresolved_copies_.empty() && pending_lookup_count_ == 0 && now >= lookup_time_) {
+    lookup_time_ = now + kLookupInterval;
+    // A job's calls are decided in order, so the first one without an outcome ends its lookups.
+    std::vector<CallId> calls;
+    for (const auto& [call, number] : unresolved_copies_) {
+      if (calls.empty() || calls.back().job != call.job) calls.push_back(call);
+    }
+    pending_lookup_count_ = static_cast<int>(calls.size());
+    for (const CallId& call : calls)
+      outcome_finder_.FindOutcome(call, std::bind_front(&CopyCatalog::ResolveCopies, this, call));
+  }
+  return std::exchange(resolved_copies_, {});
+}
+
+void CopyCatalog::ResolveCopies(const CallId& call, const Outcome* outcome) {
+  --pending_lookup_count_;
+  if (outcome == nullptr && registry_.MayLackOutcomes(call.job)) return;
+  lookup_time_ = {};
+  while (const auto entry = unresolved_copies_.extract(call)) {
+    const Seal* seal = store_.FindSeal(entry.mapped());
+    if (seal == nullptr) continue;
+    if (outcome != nullptr) resolved_copies_.push_back({outcome->step, seal->rank});
+    ApplyOutcome(entry.mapped(), outcome);
+  }
 }
 
 std::optional<ExpiredSteps> CopyCatalog::FindUnloggedExpiry() const {

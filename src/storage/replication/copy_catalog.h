@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "control/registry/registry.h"
 #include "storage/replication/retained_results.h"
@@ -29,6 +30,13 @@ class CopyCatalog {
   void ApplyOutcome(CopyNumber number, const Outcome* outcome);
   void IdentifyCopy(CopyNumber number);
   [[nodiscard]] bool HasUnidentifiedCopies() const { return unidentified_count_ > 0; }
+  // A sealed copy stays while Registry::MayLackOutcomes holds for it, since its outcome may still
+  // be imported. This repeats the lookups, and returns the copies that they have committed.
+  [[nodiscard]] std::vector<ResultId> PollUnresolvedCopies(Time now);
+  [[nodiscard]] Time GetNextDeadline() const {
+    if (!resolved_copies_.empty()) return {};
+    return unresolved_copies_.empty() || pending_lookup_count_ > 0 ? kNever : lookup_time_;
+  }
   // Returns what this machine knows from entries that a recovery of the log has lost, until the log
   // has it again.
   [[nodiscard]] std::optional<ExpiredSteps> FindUnloggedExpiry() const;
@@ -55,6 +63,7 @@ class CopyCatalog {
     RangeSet::Range steps;
   };
 
+  void ResolveCopies(const CallId& call, const Outcome* outcome);
   void HandleCopyErased(ResultId id, CopyNumber number);
 
   const Registry& registry_;
@@ -64,6 +73,10 @@ class CopyCatalog {
   RetainedResults<std::monostate> corrupt_results_;
   std::optional<std::uint64_t> stored_update_count_;  // Of the releases in the store's expiry.
   int unidentified_count_ = 0;
+  std::multimap<CallId, CopyNumber> unresolved_copies_;
+  std::vector<ResultId> resolved_copies_;
+  int pending_lookup_count_ = 0;  // For `unresolved_copies_`.
+  Time lookup_time_{};
   SyncTicket commit_ticket_ = 0;  // Covers all commit records so far.
   std::deque<PositionMark> position_marks_;
   std::deque<UnsyncedCommits> unsynced_commits_;

@@ -198,6 +198,25 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 1, 0}));
 }
 
+TEST(RepairTest, SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, 0, 5);
+  cluster.Run();
+  Outcome outcome{0, call, cluster.registry.epoch};
+  outcome.ranks = MachineRanges(MachineSet({{0}}));
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) cluster.Kill(id);
+  cluster.registry.jobs.EndAllJobs(100);
+  cluster.registry.results.SkipSteps({0, 100}, cluster.config.GetMachineCount());
+  cluster.registry.decided_step_count = 100;
+  cluster.RestartAll();
+  cluster.Run(std::chrono::minutes(1));
+  cluster.RestartAll();
+  cluster.outcomes.push_back(outcome);
+  cluster.Run(std::chrono::seconds(10));
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kOk);
+}
+
 TEST(RepairTest, ReleaseOutlastsARecoveryThatLosesItsEntry) {
   TestStoreCluster cluster;
   const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});

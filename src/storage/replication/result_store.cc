@@ -144,6 +144,9 @@ class ReplicatedResultStore final : public ResultStore {
     if (is_active_) {
       outcome_finder_.Poll(now);
       SendInventories();
+      for (const ResultId id : catalog_.PollUnresolvedCopies(now)) {
+        if (catalog_.FindCopy(id)) repair_target_.ReportAfterSync(id);
+      }
       surveyor_.Poll(now);
       HandleWaitingMessages();
       locator_.Poll();
@@ -173,12 +176,13 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
-    return std::min(
-        {deadline, pinner_.GetNextDeadline(), outcome_finder_.GetNextDeadline(),
-         holder_.GetNextDeadline(), tracker_.GetNextDeadline(), slow_disks_.GetNextDeadline(),
-         health_.GetNextDeadline(), transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
-         locator_.GetNextDeadline(), surveyor_.GetNextDeadline(), requests_.GetNextDeadline(),
-         MakeCountReport() != last_report_ ? next_report_time_ : kNever});
+    return std::min({deadline, catalog_.GetNextDeadline(), pinner_.GetNextDeadline(),
+                     outcome_finder_.GetNextDeadline(), holder_.GetNextDeadline(),
+                     tracker_.GetNextDeadline(), slow_disks_.GetNextDeadline(),
+                     health_.GetNextDeadline(), transfer_.GetNextDeadline(),
+                     repair_target_.GetNextDeadline(), locator_.GetNextDeadline(),
+                     surveyor_.GetNextDeadline(), requests_.GetNextDeadline(),
+                     MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
   void ProposeEntries(std::vector<LogEntry>& entries) override {
