@@ -9,6 +9,7 @@ import pytest
 import hulmesh
 from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_results_equal,
     compute_expected,
     define_cluster_fixture,
@@ -159,7 +160,7 @@ def test_absent_rank_is_named_at_the_timeout(cluster):
         cluster.connect([0], world=[0, 6]) as client,
         pytest.raises(hulmesh.StepFailed, match=r"ranks \[6\] have not"),
     ):
-        client.exchange({}, timeout=3)
+        client.exchange({}, timeout=RECORDED_TIMEOUT_SECONDS)
 
 
 def test_non_contiguous_arrays_and_all_id_types_give_the_same_bits(client):

@@ -12,6 +12,7 @@ from client_process import ClientProcess
 from hulmesh import FailureReason
 from hulmesh._cluster_directory import run_program
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_results_equal,
     define_cluster_fixture,
     make_batches,
@@ -182,7 +183,7 @@ def test_paused_client_is_named_at_the_timeout_and_then_lost(cluster):
         run_step(client, [peer])
         peer.pause()
         with pytest.raises(hulmesh.StepFailed, match=r"\[1\]") as failure:
-            client.exchange({}, timeout=5)
+            client.exchange({}, timeout=RECORDED_TIMEOUT_SECONDS)
         assert failure.value.reason == FailureReason.TIMEOUT
         assert run_step(client, []) == [1]
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import hulmesh
-from python_support import define_cluster_fixture, start_small_cluster
+from python_support import RECORDED_TIMEOUT_SECONDS, define_cluster_fixture, start_small_cluster
 
 cluster = define_cluster_fixture("module", torus="2x1x1")
 WORLD = [0, 1]
@@ -93,7 +93,7 @@ def test_ranks_of_one_launch_fail_no_step(connect_pair, first_variables, second_
 def test_timeout_names_the_launch_id_if_a_rank_has_never_connected(connect_pair):  # JB576
     client, _ = connect_pair({"HULMESH_LAUNCH_ID": "old"}, {"HULMESH_LAUNCH_ID": "new"})
     with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have never connected .* launch id"):
-        client.exchange({}, timeout=4)
+        client.exchange({}, timeout=RECORDED_TIMEOUT_SECONDS)
 
 
 def test_restarted_torchrun_of_two_processes_shares_a_job_with_another_one(monkeypatch):

@@ -10,6 +10,7 @@ import pytest
 import hulmesh
 from client_process import ClientProcess
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_refuses_only,
     assert_results_equal,
     combine_slot_terms,
@@ -115,10 +116,12 @@ def test_timeout_names_the_rank_that_has_not_combined(cluster):
     def run_rank(rank, client):
         handle = client.dispatch(make_batches(client, 20), label=0)
         if rank == 2:
-            time.sleep(5)
+            time.sleep(RECORDED_TIMEOUT_SECONDS + 1)
             return
         with pytest.raises(hulmesh.StepFailed, match=r"\[2\]") as failure:
-            client.combine({rank: compute_slot_terms(handle[rank])}, handle, timeout=4)
+            client.combine(
+                {rank: compute_slot_terms(handle[rank])}, handle, timeout=RECORDED_TIMEOUT_SECONDS
+            )
         assert "[0" not in str(failure.value)
 
     run_ranks(cluster, run_rank)

@@ -9,6 +9,7 @@ import hulmesh
 from client_process import ClientProcess
 from hulmesh import FailureReason
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_refuses_only,
     define_cluster_fixture,
     list_hosted_experts,
@@ -219,7 +220,7 @@ def test_replaced_client_can_make_no_request(cluster):
         step = client.exchange({}).step
         old.pause()
         with pytest.raises(hulmesh.StepFailed):
-            client.exchange({}, timeout=3)
+            client.exchange({}, timeout=RECORDED_TIMEOUT_SECONDS)
         assert client.exchange({}).lost_ranks == [1]
         with cluster.connect([1], world=WORLD):
             old.resume()

@@ -13,6 +13,7 @@ import hulmesh
 from client_process import ClientProcess
 from hulmesh import FailureReason
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_refuses_only,
     assert_results_equal,
     list_hosted_experts,
@@ -233,7 +234,7 @@ def test_timeout_names_the_worker_whose_expert_hangs(cluster):
     ):
         try:
             with pytest.raises(hulmesh.StepFailed, match=r"workers?\b[^[]*\[3\]"):
-                client.exchange(make_batches(client, 20), timeout=4)
+                client.exchange(make_batches(client, 20), timeout=RECORDED_TIMEOUT_SECONDS)
         finally:
             is_released.set()
 

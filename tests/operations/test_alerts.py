@@ -14,7 +14,12 @@ import pytest
 
 import hulmesh
 from loopback_networks import reserve_loopback_network
-from python_support import define_cluster_fixture, make_batches, wait_until
+from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
+    define_cluster_fixture,
+    make_batches,
+    wait_until,
+)
 
 RULES_PATH = Path(__file__).resolve().parents[2] / "deploy/prometheus/alerts.yml"
 PROMETHEUS_PORT = 9090
@@ -112,7 +117,7 @@ def test_each_shipped_alert_fires_on_its_cause(cluster, prometheus, run_hulmesh,
         wait_for_alerts("HulmeshSlowSteps")
 
     with cluster.connect([0], world=[0, 1]) as client, pytest.raises(hulmesh.StepFailed):
-        client.exchange(batches, timeout=2)
+        client.exchange(batches, timeout=RECORDED_TIMEOUT_SECONDS)
     wait_for_alerts("HulmeshStepsFail")
 
     for command in ["drain", "undrain"] * 5 + ["drain"]:

@@ -8,6 +8,7 @@ import pytest
 
 import hulmesh
 from python_support import (
+    RECORDED_TIMEOUT_SECONDS,
     assert_results_equal,
     connect_slot_worker,
     define_cluster_fixture,
@@ -82,7 +83,7 @@ def test_load_that_hangs_stops_no_step_and_is_never_installed(cluster, worker):
         exchange_and_check(client)
         worker.may_load.clear()
         with pytest.raises(hulmesh.Error) as error:
-            client.apply_placement(SWAPPED, timeout=4)
+            client.apply_placement(SWAPPED, timeout=RECORDED_TIMEOUT_SECONDS)
         assert not isinstance(error.value, hulmesh.OutcomeUnknown)
         exchange_and_check(client)
         worker.may_load.set()

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import run_script, start_small_cluster
+from python_support import RECORDED_TIMEOUT_SECONDS, run_script, start_small_cluster
 from torch_support import run_thread_ranks, torch
 
 EXPERT_COUNT, HIDDEN_SIZE = 4, 32
@@ -556,7 +556,9 @@ def test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails(cluster,
             if rank == 0:
                 with pytest.raises(hulmesh.StepFailed):
                     client.exchange(
-                        {0: batch}, timeout=5 if failure == "timeout" else None, label=0
+                        {0: batch},
+                        timeout=RECORDED_TIMEOUT_SECONDS if failure == "timeout" else None,
+                        label=0,
                     )
             if failure == "timeout":
                 comm.Barrier()

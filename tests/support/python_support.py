@@ -12,6 +12,10 @@ import hulmesh
 from hulmesh import reference
 from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 
+# For a call that must fail with a recorded timeout. The cluster has the last fifth, up to 2 s, to
+# write that to etcd; with less, a loaded host can raise OutcomeUnknown.
+RECORDED_TIMEOUT_SECONDS = 10
+
 
 def add_model_id(options):
     """Makes the experts of a test one model, unless `options` has a `model_id`, such as None."""
