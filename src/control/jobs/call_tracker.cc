@@ -96,6 +96,7 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                       row_count * config_.GetResultRowBytes() <= kMaxDelayedResultBytes;
   exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
   job_calls->calls.emplace(id.index, std::move(call));
+  job_calls->undelayed_end_index = std::min(job_calls->undelayed_end_index, id.index);
   job_calls->used_end_index = std::max(job_calls->used_end_index, id.index + 1);
   if (!job_calls->calls.at(id.index).allows_delay) EndDelay(job, *job_calls);
 }
@@ -146,8 +147,11 @@ void CallTracker::HandleMessage(const Caller& caller, const AwaitOutcomes& /*mes
 // If the request is lost, so are the reports, and the next ones allow no delay.
 void CallTracker::EndDelay(const Job& job, JobCalls& job_calls) {
   bool was_delayed = false;
-  for (auto& [index, call] : job_calls.calls)
-    was_delayed |= std::exchange(call.allows_delay, false);
+  for (auto call = job_calls.calls.lower_bound(job_calls.undelayed_end_index);
+       call != job_calls.calls.end(); ++call) {
+    was_delayed |= std::exchange(call->second.allows_delay, false);
+    job_calls.undelayed_end_index = call->first + 1;
+  }
   if (!was_delayed) return;
   outbox_.commit_requests.push_back({{job.id, job_calls.calls.rbegin()->first}, job.version});
 }
@@ -187,9 +191,20 @@ void CallTracker::HandleRegistryChanged() {
       continue;
     }
     DropLostCalls(*job, entry->second);
-    changed_jobs_.insert(job->id);
+    if (!IsUnaffected(*job, entry->second)) changed_jobs_.insert(job->id);
     ++entry;
   }
+}
+
+bool CallTracker::IsSteady(const Job& job, const JobCalls& job_calls) {
+  return job.is_running && !job_calls.skipped_call && job.rejections.empty() &&
+         !job.HasUnannouncedJoin();
+}
+
+// A call that has started without a failure depends on no other call's outcome.
+bool CallTracker::IsUnaffected(const Job& job, const JobCalls& job_calls) {
+  return job_calls.is_steady && IsSteady(job, job_calls) && job_calls.version == job.version &&
+         !job_calls.has_blocked_call;
 }
 
 void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
@@ -199,8 +214,16 @@ void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
       job_calls.skip_index == kJoinerSkipIndex ? RankStatus::kJoining : RankStatus::kActive;
   if (rank.client != job_calls.client || rank.status != expected_status)
     job_calls.skip_index.reset();
+  const auto is_kept = [&](const auto& entry) {
+    return rank.client == job_calls.client && rank.IsInCall(entry.first);
+  };
+  // A rank's calls are consecutive.
+  if (job_calls.calls.empty() ||
+      (is_kept(*job_calls.calls.begin()) && is_kept(*job_calls.calls.rbegin()))) {
+    return;
+  }
   std::erase_if(job_calls.calls, [&](const auto& entry) {
-    if (rank.client == job_calls.client && rank.IsInCall(entry.first)) return false;
+    if (is_kept(entry)) return false;
     exchange_.DropSource({job.id, entry.first});
     return true;
   });
@@ -277,6 +300,7 @@ bool CallTracker::UpdateCall(const CallId& id) {
   const Job& job = *jobs_.FindJob(id.job);
   if (source.failure || MayBeOutOfStep(job, call->second)) return false;
   AdvanceCall(job, job_calls->second, id, call->second);
+  job_calls->second.has_blocked_call |= call->second.stage == Stage::kHeld;
   return true;
 }
 
@@ -289,8 +313,8 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     }
   }
   SendSkipReport(job, job_calls);
-  job_calls.is_steady = job.is_running && !job_calls.skipped_call && job.rejections.empty() &&
-                        !job.HasUnannouncedJoin();
+  job_calls.is_steady = IsSteady(job, job_calls);
+  job_calls.has_blocked_call = false;
   // The client has learned of the start from another node, and this one's log will follow.
   if (job_calls.skipped_call && job_calls.calls.contains(*job_calls.skipped_call)) return;
   // An earlier call that this rank has missed may be a dispatch.
@@ -312,6 +336,7 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
       RequestFailure(job, id, call, job.MakeJoinFailure(), follows_open_dispatch);
     }
     follows_open_dispatch |= call.shape.is_two_call;
+    job_calls.has_blocked_call |= call.stage == Stage::kHeld || call.failure.has_value();
   }
   if (!unnoticed_index) return;
   outbox_.to_root.emplace_back(UnnoticedCall{

@@ -93,6 +93,7 @@ class CallTracker {
     ClientId client = 0;
     Time worker_deadline{};
     CallIndex used_end_index = 0;
+    CallIndex undelayed_end_index = 0;     // No earlier call allows a delay.
     std::optional<std::uint32_t> version;  // For which messages were sent in this epoch.
     std::optional<CallIndex> skip_index;   // Skip::next_index, until the next submission.
     std::optional<CallIndex> skipped_call;
@@ -100,6 +101,7 @@ class CallTracker {
     std::optional<OpenCall> waiting_call;
     // As of the latest UpdateJob: each call runs by itself, whatever the other ones do.
     bool is_steady = false;
+    bool has_blocked_call = false;  // Since then, a call has been left held or failed.
     std::map<CallIndex, OpenCall> calls;
   };
 
@@ -110,6 +112,9 @@ class CallTracker {
   void EndDelay(const Job& job, JobCalls& job_calls);
   void FailCall(const CallId& id, OpenCall& call, Failure failure);
   void DropLostCalls(const Job& job, JobCalls& job_calls);
+  [[nodiscard]] static bool IsSteady(const Job& job, const JobCalls& job_calls);
+  // True if the open calls need no UpdateJob after a change of the registry, such as a commit.
+  [[nodiscard]] static bool IsUnaffected(const Job& job, const JobCalls& job_calls);
   // Takes a time that does not depend on the open calls. Returns false if UpdateJob must follow.
   [[nodiscard]] bool UpdateCall(const CallId& id);
   void UpdateJob(const Job& job, JobCalls& job_calls);

@@ -48,6 +48,32 @@ TEST_F(CallTrackerTest, RequestsACommitForACallThatFollowsDelayedOnes) {
   EXPECT_EQ(outbox_.commit_requests[0].call.index, 2);
 }
 
+TEST_F(CallTrackerTest, CommitLeavesNoWorkForCallsThatHaveStarted) {
+  for (CallIndex index = 0; index < 3; ++index) SubmitCall(index, /*allows_delay=*/false);
+  Job& job = registry.jobs.GetJob(kJob);
+  job.next_index = 1;
+  tracker_.HandleRegistryChanged();
+  EXPECT_EQ(tracker_.GetOpenCallCount(kJob), 2);
+  EXPECT_GT(tracker_.GetNextDeadline(), now);
+  ++job.version;
+  tracker_.HandleRegistryChanged();
+  EXPECT_EQ(tracker_.GetNextDeadline(), now);
+}
+
+TEST_F(CallTrackerTest, CommitStartsACallThatHasWaitedForIt) {
+  SubmitCall(0, /*allows_delay=*/false);
+  tracker_.HandleMessage(kFirstRank,
+                         Submit{.index = 1, .error_end_index = 1, .timeout_milliseconds = 60'000});
+  for (const CallIndex next_index : {0, 1}) {
+    registry.jobs.GetJob(kJob).next_index = next_index;
+    tracker_.HandleRegistryChanged();
+    tracker_.Poll();
+    GetExchange(0).Poll(/*is_serving=*/true);
+    tracker_.Poll();
+    EXPECT_EQ(outbox_.own_reports.size(), next_index + 1);
+  }
+}
+
 TEST_F(CallTrackerTest, HasAFailureAnnouncedAtOnceIfTheRankHasMissedAnEarlierCall) {
   SubmitCall(1, /*allows_delay=*/false, "invalid");
   ASSERT_EQ(outbox_.to_root.size(), 1);

@@ -107,9 +107,12 @@ void NonDurableCalls::HandleEpochEnd() {
 
 void NonDurableCalls::HandleRegistryChanged() {
   std::erase_if(jobs_, [&](const auto& entry) {
-    AbandonCalls(entry.first, [&](CallIndex, const OpenCall& call) {
+    const auto is_lost = [&](CallIndex /*index*/, const OpenCall& call) {
       return FindActiveJob(entry.first, call.client) == nullptr;
-    });
+    };
+    // All calls had the rank's one active client before this change.
+    const auto& calls = entry.second.calls;
+    if (!calls.empty() && std::apply(is_lost, *calls.begin())) AbandonCalls(entry.first, is_lost);
     return state_.registry.jobs.FindJob(entry.first) == nullptr;
   });
   const Registry& registry = state_.registry;

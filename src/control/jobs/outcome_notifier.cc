@@ -1,5 +1,9 @@
 #include "control/jobs/outcome_notifier.h"
 
+#include <algorithm>
+#include <limits>
+#include <utility>
+
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -17,13 +21,31 @@ void OutcomeNotifier::AddWaiter(ConnectionId connection, const OutcomeQuery& que
                        "the connection already waits for the maximum of {} outcomes",
                        kMaxWaiterCount);
   const auto [waiter, is_new] = waiters_.try_emplace({query.call, connection}, query);
-  waiter->second.forces_outcome |= query.forces_outcome;
-  if (is_new) ++waiter_count;
+  JobWaiters& job_waiters = job_waiters_[query.call.job];
+  if (query.forces_outcome && (is_new || !std::exchange(waiter->second.forces_outcome, true)))
+    ++job_waiters.forcing_count;
+  if (!is_new) return;
+  ++waiter_count;
+  ++job_waiters.client_counts[query.client];
 }
 
 OutcomeNotifier::Waiters::iterator OutcomeNotifier::RemoveWaiter(Waiters::iterator waiter) {
+  const OutcomeQuery& query = waiter->second;
+  JobWaiters& job_waiters = job_waiters_.at(query.call.job);
+  job_waiters.forcing_count -= query.forces_outcome ? 1 : 0;
+  if (--job_waiters.client_counts.at(query.client) == 0)
+    job_waiters.client_counts.erase(query.client);
+  if (job_waiters.client_counts.empty()) job_waiters_.erase(query.call.job);
   --waiter_counts_.at(waiter->first.second);
   return waiters_.erase(waiter);
+}
+
+bool OutcomeNotifier::HasActiveWaiter(JobId job) const {
+  const JobWaiters& job_waiters = job_waiters_.at(job);
+  return job_waiters.forcing_count > 0 ||
+         std::ranges::any_of(job_waiters.client_counts, [&](const auto& entry) {
+           return jobs_.abandoned_calls.IsReplaced(job, entry.first);
+         });
 }
 
 bool OutcomeNotifier::AnswerQuery(ConnectionId connection, const OutcomeQuery& query) {
@@ -49,8 +71,11 @@ bool OutcomeNotifier::AnswerQuery(ConnectionId connection, const OutcomeQuery& q
 }
 
 void OutcomeNotifier::HandleConnectionClosed(ConnectionId connection) {
-  if (waiter_counts_.erase(connection) == 0) return;
-  std::erase_if(waiters_, [&](const auto& entry) { return entry.first.second == connection; });
+  const auto count = waiter_counts_.find(connection);
+  if (count == waiter_counts_.end()) return;
+  for (auto waiter = waiters_.begin(); count->second > 0;)
+    waiter = waiter->first.second == connection ? RemoveWaiter(waiter) : std::next(waiter);
+  waiter_counts_.erase(count);
 }
 
 void OutcomeNotifier::HandleOutcome(const Outcome& outcome) {
@@ -72,6 +97,11 @@ void OutcomeNotifier::UpdateWaiters() {
     const auto [call, connection] = waiter->first;
     if (AnswerQuery(connection, waiter->second)) {
       waiter = RemoveWaiter(waiter);
+      continue;
+    }
+    if (!HasActiveWaiter(call.job)) {  // Its later calls are undecided too.
+      waiter =
+          waiters_.upper_bound({{call.job, UINT64_MAX}, std::numeric_limits<ConnectionId>::max()});
       continue;
     }
     const Job* job = waiter->second.forces_outcome ? jobs_.FindJob(call.job) : nullptr;

@@ -33,6 +33,14 @@ class OutcomeNotifier {
  private:
   using Waiters = std::map<std::pair<CallId, ConnectionId>, OutcomeQuery>;
 
+  // Counts the waiters of one job. No count of a client is 0.
+  struct JobWaiters {
+    std::size_t forcing_count = 0;
+    std::map<ClientId, std::size_t> client_counts;
+  };
+
+  // True if a waiter may need an answer or an inquiry although its call is undecided.
+  [[nodiscard]] bool HasActiveWaiter(JobId job) const;
   // Returns false if the answer has to wait for the log.
   bool AnswerQuery(ConnectionId connection, const OutcomeQuery& query);
   Waiters::iterator RemoveWaiter(Waiters::iterator waiter);
@@ -43,6 +51,7 @@ class OutcomeNotifier {
   ClientChannel& clients_;
   JobOutbox& outbox_;
   Waiters waiters_;
+  std::map<JobId, JobWaiters> job_waiters_;
   std::map<ConnectionId, std::size_t> waiter_counts_;
   std::set<std::pair<CallId, std::uint32_t>> sent_inquiries_;  // With the job's version.
 };

@@ -37,6 +37,22 @@ TEST_F(OutcomeNotifierTest, GivesTheOutcomeOfASuccessorToNoWaiterOfTheReplacedCl
   EXPECT_EQ(answers_.at(20), OutcomeNotice::kType);
 }
 
+TEST_F(OutcomeNotifierTest, ServesReplacedAndForcingWaitersBehindAnUndecidedCall) {
+  notifier_.AddWaiter(1, {{kJob, 0}});
+  notifier_.AddWaiter(1, {{UINT64_MAX, 0}});
+  notifier_.AddWaiter(2, {{kJob, 1}, false, 10});
+  notifier_.UpdateWaiters();
+  EXPECT_TRUE(answers_.empty());
+  registry_.ApplyEntry(ClientAttached{kJob, {.id = 20}, 1, ranks_, ranks_, true});
+  notifier_.UpdateWaiters();
+  EXPECT_EQ(answers_.at(2), CallAbandoned::kType);
+  EXPECT_TRUE(outbox_.to_root.empty());
+  notifier_.AddWaiter(3, {{kJob, 2}});
+  notifier_.AddWaiter(3, {{kJob, 2}, true});
+  notifier_.UpdateWaiters();
+  EXPECT_EQ(outbox_.to_root.size(), 1);
+}
+
 TEST_F(OutcomeNotifierTest, LimitsTheWaitersOfEachConnectionByItself) {
   for (ConnectionId connection = 1; connection <= 70; ++connection) {
     for (CallIndex index = 0; index < kMaxOpenCallCount; ++index)

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "control/registry/decided_calls.h"
+
 namespace hulmesh {
 
 bool ReportAggregator::IsObsolete(const CallId& call, std::uint32_t version) const {
@@ -90,8 +92,11 @@ void ReportAggregator::SetTree(const CommitTree& tree, Time now) {
 }
 
 void ReportAggregator::HandleRegistryChanged(Time now) {
-  std::erase_if(calls_,
-                [&](const auto& entry) { return IsObsolete(entry.first, entry.second.version); });
+  // The calls of one job have the same version.
+  const auto is_obsolete = [&](const CallId& id, const PendingCall& call) {
+    return IsObsolete(id, call.version);
+  };
+  for (const CallId& id : FindLeadingCalls(calls_, is_obsolete)) calls_.erase(id);
   std::erase_if(requests_, [&](const auto& entry) {
     return IsObsolete(entry.second.call, entry.second.version);
   });

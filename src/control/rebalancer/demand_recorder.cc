@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "control/registry/decided_calls.h"
+
 namespace hulmesh {
 namespace {
 
@@ -27,7 +29,7 @@ void DemandRecorder::AddCall(const CallId& call, std::span<const ExpertId> exper
 }
 
 void DemandRecorder::DropDecidedCalls(const JobTable& jobs) {
-  std::erase_if(open_calls_, [&](const auto& entry) { return jobs.IsDecided(entry.first); });
+  for (const CallId& call : FindDecidedCalls(open_calls_, jobs)) open_calls_.erase(call);
 }
 
 void DemandRecorder::HandleOutcome(const Outcome& outcome) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "storage/replication/decided_calls.h"
+#include "control/registry/decided_calls.h"
 
 namespace hulmesh {
 namespace {

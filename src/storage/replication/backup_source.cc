@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "storage/replication/decided_calls.h"
+#include "control/registry/decided_calls.h"
 #include "storage/replication/disk_health.h"
 #include "topology/copy_holders.h"
 
@@ -144,8 +144,11 @@ void BackupSource::HandleOutcome(const Outcome& outcome) { EndBackup(outcome.cal
 
 void BackupSource::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(backups_, registry_.jobs)) EndBackup(call, nullptr);
-  for (auto& [call, backup] : backups_) {
-    if (backup.is_next_call || !IsNextCall(call)) continue;
+  // A job's next call precedes its other undecided ones.
+  for (auto entry = backups_.begin(); entry != backups_.end();
+       entry = backups_.upper_bound({entry->first.job, UINT64_MAX})) {
+    Backup& backup = entry->second;
+    if (backup.is_next_call || !IsNextCall(entry->first)) continue;
     backup.is_next_call = true;
     for (const Holder& holder : backup.holders) {
       if (holder.state == HolderState::kStreaming) AnnounceBackup(backup, holder.machine);
