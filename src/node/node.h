@@ -93,6 +93,7 @@ struct NodeOptions {
   // The settings of the configuration that come from flags of this start, and not from a file.
   std::set<std::string> explicit_setting_keys;
   std::size_t min_buffer_bytes = MemoryAdmission::kMinBufferBytes;
+  std::uint64_t buffer_margin_bytes = MemoryAdmission::kBufferMarginBytes;
 };
 
 struct NodeStatus {

@@ -37,7 +37,7 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
   if (used_bytes < buffer_credit_bytes_) return buffer_credit_bytes_;
   const std::uint64_t available_bytes = get_available_bytes_();
   const std::uint64_t spare_bytes =
-      available_bytes - std::min(available_bytes, reserved_bytes_ + kBufferMarginBytes);
+      available_bytes - std::min(available_bytes, reserved_bytes_ + buffer_margin_bytes_);
   buffer_credit_bytes_ = std::min(kMaxCreditBytes, ComputeCredit(spare_bytes));
   // A large buffer doubles, which keeps the measurements few.
   const std::uint64_t growth_bytes =

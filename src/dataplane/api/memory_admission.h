@@ -20,19 +20,22 @@ class MemoryAdmission {
  public:
   static constexpr Duration kCreditLifetime = std::chrono::seconds(1);
   static constexpr std::size_t kMinBufferBytes = 256 << 10;
-  static constexpr std::uint64_t kBufferMarginBytes = 16 << 20;  // No buffer limit includes them.
+  static constexpr std::uint64_t kBufferMarginBytes = 16 << 20;
 
   // `get_available_bytes` returns what this process can still allocate and use. `node_count` nodes
   // may draw on the same memory. `min_buffer_bytes` must be positive. `get_shared_bytes`, if set,
-  // is like `get_available_bytes` without the limits that apply only to this process.
+  // is like `get_available_bytes` without the limits that apply only to this process. No buffer
+  // limit includes `buffer_margin_bytes` of them.
   MemoryAdmission(std::function<std::uint64_t()> get_available_bytes, MachineId machine,
                   int node_count = 1, std::size_t min_buffer_bytes = kMinBufferBytes,
-                  std::function<std::uint64_t()> get_shared_bytes = {})
+                  std::function<std::uint64_t()> get_shared_bytes = {},
+                  std::uint64_t buffer_margin_bytes = kBufferMarginBytes)
       : get_available_bytes_(std::move(get_available_bytes)),
         get_shared_bytes_(std::move(get_shared_bytes)),
         machine_(machine),
         node_count_(node_count),
-        min_buffer_bytes_(min_buffer_bytes) {}
+        min_buffer_bytes_(min_buffer_bytes),
+        buffer_margin_bytes_(buffer_margin_bytes) {}
 
   // Ends the credits once in each kCreditLifetime. Only one thread may call it.
   void ExpireCredits(Time now);
@@ -59,6 +62,7 @@ class MemoryAdmission {
   const MachineId machine_;
   const int node_count_;
   const std::size_t min_buffer_bytes_;
+  const std::uint64_t buffer_margin_bytes_;
   Time expiry_time_{};
   std::mutex mutex_;                  // Guards the following, and the fields of all reservations.
   std::uint64_t reserved_bytes_ = 0;  // Of all reservations.

@@ -40,6 +40,11 @@ TEST(CampaignTest, SeedReproducesEveryEvent) {
   }
 }
 
+TEST(CampaignTest, SeedsWithMinimalBuffersHaveMemoryForOverlappingDispatches) {
+  for (const std::uint64_t seed : {410875, 411031})
+    EXPECT_EQ(RunRandomSeed(seed, std::nullopt, nullptr).violation, "") << seed;
+}
+
 TEST(CampaignTest, ParsesSeedAndInclusiveRange) {
   CampaignOptions options;
   ParseSeedRange("10-19", options);

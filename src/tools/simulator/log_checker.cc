@@ -23,6 +23,14 @@ bool LacksSecondHost(const ClusterConfig& config, const Registry& registry) {
          count_hosts(config.GetInitialMachines() | registry.joined_machines) >= 2;
 }
 
+// A job cannot start then. A dead worker counts until its restarted node has stopped awaiting it.
+bool HasWorkersOfTwoModels(const WorkerTable& workers) {
+  std::set<std::string> model_keys;
+  for (const MachineId machine : workers.GetAttachedMachines().ToVector())
+    model_keys.insert(workers.GetWorker(machine).client.GetModelKey());
+  return model_keys.size() > 1;
+}
+
 }  // namespace
 
 void LogChecker::CheckEntry(const LogEntry& entry) {
@@ -325,6 +333,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       return run != nullptr && run->has_other_worker && IsUnnamedModel(run->model_id);
     case FailureCode::kModelMismatch:
       return (run != nullptr && run->has_other_worker) ||
+             (!job.is_running && HasWorkersOfTwoModels(registry.workers)) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {
                return client->GetOptions().client.model_id == kOtherModelId ||
                       client->HasChangedModel();

@@ -33,6 +33,7 @@ struct SimulationOptions {
   Duration max_rows_delay{};                  // Before each further message of a batch.
   std::uint64_t available_memory_bytes = std::uint64_t{64} << 30U;  // Whatever a node has in use.
   std::size_t min_buffer_bytes = MemoryAdmission::kMinBufferBytes;
+  std::uint64_t buffer_margin_bytes = MemoryAdmission::kBufferMarginBytes;
   std::size_t max_queue_bytes = SIZE_MAX;  // A longer queue of a connection stops its process.
 };
 

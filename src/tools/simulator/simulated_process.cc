@@ -54,7 +54,8 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
              .log_limits = cluster.GetOptions().log_limits,
              .max_inline_batch_bytes = cluster.GetOptions().max_inline_batch_bytes,
              .min_overlapped_bytes = cluster.GetOptions().min_overlapped_bytes,
-             .min_buffer_bytes = cluster.GetOptions().min_buffer_bytes},
+             .min_buffer_bytes = cluster.GetOptions().min_buffer_bytes,
+             .buffer_margin_bytes = cluster.GetOptions().buffer_margin_bytes},
             *this, disk, scheduler_.GetTime()) {
   for (int index = 0; index < cluster.GetConfig().GetPlaneCount(); ++index) {
     planes_.emplace_back(cluster.GetConfig(), machine, index, node_, scheduler_,
