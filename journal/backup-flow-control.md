@@ -47,9 +47,25 @@ build also has the other fixes of this release, and the difference is close to t
 | 1 | 372, 342 and 318 ms | 403, 345 and 372 ms |
 | 2 | 203, 161 and 177 ms | 211, 162 and 207 ms |
 
+## Relays
+
+The windows follow the holder's disk, so a relay at a slow link queued one for each source and holder, and [could exit](bugs/NW567-relayed-backups-kill-relay.md). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The relay stops reading the link | It stops control messages too, and can deadlock a ring |
+| A smaller window | It bounds nothing for many sources |
+| The relay drops rows and tells the source | The source would repeat them at once, so it needs a timer. Its smaller window would also need credit in smaller units from the holder |
+| The holder sends its bitmap, as after a discard | The source would repeat the rows in flight too, on the slow link |
+| **The relay forwards the row's head, and the holder withholds its credit** | Chosen |
+
+The head waits in the queue that was full, so the repetition follows that queue's pace without a timer. The holder knows the reduced window, and returns credit for each eighth of it.
+It returns one withheld byte for each eight that arrive; that was not tuned. The source's window has no new state.
+
+A source stores each row's paths beside it. Rows that had waited used to take the shortest path, so a copy of 70 MiB on links of 50 Mbit/s took 11.1 s instead of 7.2 s.
+
 ## Limits
 
 - The windows start anew in each epoch, so a disk that stays stalled, and that sources must still use, can receive one more from each.
-- Rows of the inline shard that have waited take the shortest path instead of the router's.
 - A block that has waited for the local disk, and was sent meanwhile, is copied into the log.
-- The throughput of large steps on an idle machine was not measured.
+- At a link latency of 25 ms, a step with a copy of 56 MiB takes [0.70 s instead of 0.60](send-window.md#results).

@@ -77,9 +77,9 @@ The two-call ones add `expert_mode="client"` and a `model_id`, and combine the r
 
 ### Slower cases outside these series
 
-Both were seen in tests on a heavily loaded host, and were not repeated on an idle one.
+Both were seen in tests on a heavily loaded host, and were [fixed later](send-window.md#results). Those runs did not confirm the higher load ratio.
 
-- A `dispatch` of 4,096 tokens of hidden size 7168 from one rank, on 3x3x3 with `--link-latency 25ms` and unlimited links, took 2.5 s instead of 0.6-0.7 s, in two steps of each version. Two-call steps now have a [send window](memory-bounds.md).
+- A `dispatch` of 4,096 tokens of hidden size 7168 from one rank, on 3x3x3 with `--link-latency 25ms` and unlimited links, took 2.5 s instead of 0.6-0.7 s, in two steps of each version. Two-call steps had a fixed [send window](memory-bounds.md).
 - A step with a copy of 70 MiB on a link of 50 Mbit/s, [beside another job's small steps](bugs/ST565-large-backup-blocks-small-job.md), took 11.1 s instead of 7.2 s.
 
 ## Availability, formats and protocols

@@ -35,7 +35,7 @@ In the simulator, with BF16 results of hidden size 7168 unless stated:
 | 3x3x3, 16, 16 layers, 1 Gbit/s | 79,852 | 80,281 |
 | 4x4x4, 8, 32, 10 Gbit/s and 100 us | 314,837 | 297,236 |
 
-The load ratios of the first two rows are unchanged too. The last row is the cost: deep pipelines that latency limits lose 6%.
+The load ratios of the first two rows are unchanged too. The last row loses 6%, which [further seeds](send-window.md#regressions-that-were-noise) did not confirm.
 
 ## Memory
 
@@ -82,4 +82,4 @@ Tests on real processes found further ones: [one minimum of sums for all jobs](b
 ## What is not bounded
 
 Each open call costs a node 25 to 45 KB, and a chunk of 16 KiB for each priority in use on a link. The pages of a client's rings, up to 16 MiB each way, count against a control group when they are first written.
-Neither is admitted, nor are [the backups that a node relays](bugs/NW567-relayed-backups-kill-relay.md). Another program can also take the memory after its measurement.
+Neither is admitted. Another program can also take the memory after its measurement.

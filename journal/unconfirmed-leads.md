@@ -9,7 +9,6 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch.
 - A rank that dispatches with another layer or label and dies before its report may leave its tokens in the hosts' `received`, with no `MISMATCH`.
 - An evicted node that does not know it yet can serve a fetch of a released result.
-- Seen: in seed 520902 of the campaign, a step fails with `MODEL_MISMATCH` between two workers without a `model_id`, and the checker knows no second worker for it.
 - Seen: `status` shows no problem while a non-durable job's model has no worker at all.
 - A majority whose epoch omits machines on probation may alternate with a side that is larger than that epoch, as in NW800.
 - Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.
@@ -17,7 +16,6 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 
 ## Memory bounds and storage
 
-- A send window that shrinks during a dispatch grows only in the combine.
 - Two calls that wait for a slow worker fill the shared window, and stall later calls for other workers.
 - Dropped tokens stay with their host even if a replica has memory. `HasSumSpace` and the request limits ignore `priority="high"`.
 - After a discard, a source resends rows that are still in flight, up to a window for each backlog.

@@ -10,16 +10,16 @@ Four ranks send 31 MiB to a worker with 150 MiB to spare and calls of 0.5 s, and
 
 ## Cause
 
-From the code: `SendWindow::HandleResult` ends a series of drops at any result, so the fast worker's results make each halving permanent.
+`SendWindow::HandleResult` ended a series of drops at any result, so the fast worker's results made each halving permanent. The window then grew by one token for each slow call.
 
 ## Fix
 
-Open. Untried: end the series only at a result from a machine that has dropped, or keep a limit for each host.
+The window loses only its dropped tokens, and grows again once further drops are overdue: [the send window](../send-window.md). The step takes 4 or 5 calls, and 2.2 to 2.8 s.
 
 ## Cost
 
-None.
+A full buffer stays full instead of half empty, and each source probes it with a token, at most every 200 ms once the backoff has grown.
 
 ## Test
 
-None in the suite.
+`SendWindowTest`, and `FlowControlTest.ResultsOfAFastWorkerLeaveAFullOneItsWindow` in `src/control/exchange/flow_control_test.cc`.

@@ -14,7 +14,7 @@ Two-call steps had no window, and link queues no bound.
 
 ## Fix
 
-The dispatch has the window of one-call steps. A relay drops the rows and terms for which it has no memory, and the source sends such a token again.
+A relay drops the rows and terms for which it has no memory. The source then shrinks its [window](../send-window.md), and sends such a token again.
 Its hosts answer from the replies that they keep, so no caller sees a slot twice: [memory bounds](../memory-bounds.md).
 
 ## Cost

@@ -10,22 +10,17 @@ Seven ranks sent 19 MiB of results each to a holder on another host, through a n
 
 ## Cause
 
-A relay's limit counts only dispatch and combine records. Routed backup rows are bounded only by the sources' windows, which are 16 to 20 MiB for each source and holder, and follow the holder's disk instead of the path.
+A relay's limit counted only dispatch and combine records. Routed backup rows were bounded only by the sources' windows, which are 16 to 20 MiB for each source and holder, and follow the holder's disk instead of the path.
 
 ## Fix
 
-None: the bug is open. These options were considered, and none was built.
-
-| Option | Obstacle |
-|---|---|
-| The relay stops reading the link | It stops control messages too, and can deadlock a ring |
-| A smaller window, or one that follows the credit's rate | It bounds nothing for many sources, and credit comes only for each 2 MiB |
-| The relay drops rows, and the holder requests them as in [ST563](ST563-holder-restarts-copy-forever.md) | The likely fix. A drop must return its credit, keep a seal that shares the row's record, and pass through planes. The window must also shrink, or the repeated rows fill the same queue |
+Relayed backups have a buffer limit of their own. At it, the relay forwards a small record instead of the rows. The holder asks for exactly those rows again, and withholds their credit, so the window shrinks to what the path takes:
+[options](../backup-flow-control.md#relays).
 
 ## Cost
 
-None.
+A dropped row crosses the links before the relay twice; at a lasting bottleneck that is about one row in nine. The records for dropped rows, about 60 bytes each, are bounded only by the windows.
 
 ## Test
 
-`test_relay_of_backups_survives_a_slow_link` in `tests/network/test_node_memory.py` is an expected failure.
+`test_relay_of_backups_survives_a_slow_link` in `tests/network/test_node_memory.py`, with and without data threads, and `FlowControlTest.CopyPassesARelayThatDropsRowsWithFewRepetitions`.

@@ -14,12 +14,13 @@ Every fourth seed limits the nodes to 16 MiB and assumes that the batches fit. O
 
 ## Fix
 
-Open. The limit should follow from the drawn batch size. Accepting any `NO_CAPACITY` in these seeds was rejected, since it would hide a wrong refusal.
+The memory of these seeds follows from the drawn set-up: the most that its overlapping dispatches can reserve, and at least the earlier 16 MiB. The buffers' margin grows with it, so each buffer still takes only one token.
+The checker is unchanged. Accepting any `NO_CAPACITY` in these seeds was rejected, since it would hide a wrong refusal, and so was ample memory, which would hide a leaked reservation.
 
 ## Cost
 
-About 1 seed in 1,000 reports this.
+None.
 
 ## Test
 
-`hulmesh simulate --campaign 410875`.
+`CampaignTest.SeedsWithMinimalBuffersHaveMemoryForOverlappingDispatches` runs both seeds.

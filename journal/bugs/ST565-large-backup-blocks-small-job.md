@@ -18,8 +18,9 @@ The jobs take turns with the credit. The unconfirmed backups of each job may als
 
 ## Cost
 
-A source can have 4 MiB more at a holder. The turns are equal, whatever the priority. The large step took 11.1 s, and 7.2 s in release 0.5.0, since rows that have waited still take the shortest path.
+A source can have 4 MiB more at a holder. The turns are equal, whatever the priority. The large step at first took 11.1 s instead of 7.2 s, since rows that had waited took the shortest path.
+They keep their paths now, and it takes 6.2 s in both versions on an idle host.
 
 ## Test
 
-`FlowControlTest.BackupOfAnotherJobDoesNotWaitForALargeOne` in `src/storage/replication/flow_control_test.cc`.
+`FlowControlTest.BackupOfAnotherJobDoesNotWaitForALargeOne` and `BackupWindowTest` in `src/storage/replication/flow_control_test.cc`.

@@ -84,6 +84,39 @@ TEST_F(FlowControlTest, HostWithoutMemoryTakesFewRequestsAndRefusesNothing) {
   ExpectResults(0, 50, 1);
 }
 
+TEST_F(FlowControlTest, ResultsOfAFastWorkerLeaveAFullOneItsWindow) {
+  constexpr std::size_t kTokenCount = 400;
+  StartWorkers({1, 3});
+  machines[1].available_memory = 2 * MemoryAdmission::kBufferMarginBytes;  // For 64 requests.
+  AdvanceTime(2 * MemoryAdmission::kCreditLifetime);
+  Submit submit = MakeBatch(kTokenCount, kNoExpert);
+  for (std::size_t index = 0; index < kTokenCount; index += 2) submit.expert_ids[2 * index] = 1;
+  StartCall(0, submit);
+  for (int call_count = 0; call_count < 4; ++call_count) {
+    for (int count = 0; count < 250; ++count) {
+      // The fast worker takes one row at a time.
+      auto& requests = machines[3].requests;
+      if (!requests.empty()) {
+        const TestMachine::Request request = requests.back();
+        requests.pop_back();
+        SendReply(3, request);
+      }
+      AdvanceTime(2ms);
+    }
+    EXPECT_LE(machines[1].requests.size(), 64);
+    for (const auto& request : std::exchange(machines[1].requests, {})) SendReply(1, request);
+  }
+  EXPECT_THAT(machines[0].results[0], SizeIs(kTokenCount));
+}
+
+TEST_F(FlowControlTest, TwoCallStepHasNoWindowWithoutDrops) {
+  for (const MachineId rank : {2, 4}) ApplyEntry(RanksLost{kJob, MakeRanges(rank)});
+  runs_automatically = false;
+  StartCall(0, MakeBatch(2 * kWindowTokenCount, kNoExpert, /*is_two_call=*/true));
+  for (int count = 0; count < 100; ++count) PollMachine(0);
+  EXPECT_EQ(machines[0].GetOpenTokenCount(), 2 * kWindowTokenCount);
+}
+
 TEST_F(FlowControlTest, SumsWhoseTokensAreLostDisplaceNoSumOfALaterEpoch) {
   config.policy = Policy::kStaticTree;  // Machine 1 then adds the terms of machine 3 to its own.
   StartWorkers({1, 3});
