@@ -85,14 +85,15 @@ TEST_F(FlowControlTest, HostWithoutMemoryTakesFewRequestsAndRefusesNothing) {
 }
 
 TEST_F(FlowControlTest, ResultsOfAFastWorkerLeaveAFullOneItsWindow) {
-  constexpr std::size_t kTokenCount = 400;
+  constexpr std::size_t kTokenCount = 160;
   StartWorkers({1, 3});
   machines[1].available_memory = 2 * MemoryAdmission::kBufferMarginBytes;  // For 64 requests.
   AdvanceTime(2 * MemoryAdmission::kCreditLifetime);
   Submit submit = MakeBatch(kTokenCount, kNoExpert);
   for (std::size_t index = 0; index < kTokenCount; index += 2) submit.expert_ids[2 * index] = 1;
-  StartCall(0, submit);
-  for (int call_count = 0; call_count < 4; ++call_count) {
+  // The first rank fills the buffer, so the second gets only results of the fast worker at first.
+  for (const MachineId rank : {0, 2}) StartCall(rank, submit);
+  for (int call_count = 0; call_count < 3; ++call_count) {
     for (int count = 0; count < 250; ++count) {
       // The fast worker takes one row at a time.
       auto& requests = machines[3].requests;
@@ -106,7 +107,7 @@ TEST_F(FlowControlTest, ResultsOfAFastWorkerLeaveAFullOneItsWindow) {
     EXPECT_LE(machines[1].requests.size(), 64);
     for (const auto& request : std::exchange(machines[1].requests, {})) SendReply(1, request);
   }
-  EXPECT_THAT(machines[0].results[0], SizeIs(kTokenCount));
+  for (const MachineId rank : {0, 2}) EXPECT_THAT(machines[rank].results[0], SizeIs(kTokenCount));
 }
 
 TEST_F(FlowControlTest, TwoCallStepHasNoWindowWithoutDrops) {
