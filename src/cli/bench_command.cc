@@ -14,6 +14,8 @@
 #include "operations/cluster/cluster.h"
 #include "operations/monitor/history.h"
 #include "tools/bench/bench_runner.h"
+#include "tools/workload/random_usage.h"
+#include "tools/workload/random_workload.h"
 
 namespace hulmesh {
 namespace {
@@ -119,6 +121,7 @@ class BenchCommand {
     if (!python_.function.empty() && !flags_.WasGiven("--expert-mode")) {
       scenario.config.expert_mode = ExpertMode::kClient;
     }
+    if (scenario.spec.name == kRandomWorkloadName) DrawRandomUsage(ListOpenChoices(), scenario);
     const std::unique_ptr<BenchExperts> experts = MakeExpertHost(scenario.config);
     ShowProgress(fmt::format("starting {} machines", scenario.config.GetMachineCount()));
     const Time start_time = ReadClock();
@@ -128,6 +131,17 @@ class BenchCommand {
   }
 
  private:
+  [[nodiscard]] OpenChoices ListOpenChoices() const {
+    const auto was_given = [&](const char* flag) { return flags_.WasGiven(flag); };
+    const bool allows_jobs = !was_given("--fault") && !was_given("--timeline");
+    constexpr std::array kModelFlags{"--expert-mode",    "--placement",    "--replicas",
+                                     "--expert",         "--min-replicas", "--rebalance-slots",
+                                     "--expert-row-time"};
+    return {.jobs = allows_jobs,
+            .models = allows_jobs && std::ranges::none_of(kModelFlags, was_given),
+            .data_threads = !was_given("--data-threads")};
+  }
+
   [[nodiscard]] std::unique_ptr<BenchExperts> MakeExpertHost(const ClusterConfig& config) const {
     if (python_.function.empty()) return MakeBuiltinExperts(config);
     Require(config.expert_mode == ExpertMode::kClient,

@@ -2,7 +2,6 @@
 
 #include <ctime>
 #include <deque>
-#include <numeric>
 #include <set>
 
 #include "base/check.h"
@@ -17,6 +16,7 @@
 #include "tools/bench/timeline_recorder.h"
 #include "tools/bench/usage_summary.h"
 #include "tools/bench/weight_slots.h"
+#include "tools/workload/random_usage.h"
 
 namespace hulmesh {
 namespace {
@@ -51,31 +51,6 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
   return faults;
 }
 
-ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
-                                BenchExperts& experts, WeightSlots& slots, bool is_durable) {
-  ClientOptions options{.ranks{ranks.begin(), ranks.end()}, .is_durable = is_durable};
-  if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
-    Require(is_durable,
-            "--no-durable needs a cluster on one host, since only commits keep the hosts in step");
-    options.world.resize(config.GetMachineCount());
-    std::iota(options.world.begin(), options.world.end(), 0);
-    // No value depends on a host's launch or weights unnoticed, since each result is checked.
-    options.group_name = options.model_id = "bench";
-    if (FindLaunchId().empty()) options.launch_id = "bench";
-  }
-  if (config.expert_mode == ExpertMode::kClient) {
-    options.expert_function = [&experts, &slots](const ExpertBatch& batch) {
-      slots.RequireLoaded(batch);
-      experts.ServeBatch(batch);
-    };
-    options.expert_slot_count = slots.GetSlotCount();
-    options.load_experts = std::bind_front(&WeightSlots::LoadExperts, &slots);
-    options.drop_experts = std::bind_front(&WeightSlots::DropExperts, &slots);
-  }
-  return options;
-}
-
-// Returns the number of hosts that `next` adds, over all layers.
 std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& options) {
   return options.is_pipelined ? config.layer_count : config.window.value_or(1);
 }
@@ -120,8 +95,8 @@ class BenchRun {
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
         report_(scenario, "bench"),
         weight_slots_(config_, options.expert_load_time),
-        client_(state_directory.GetRoot(),
-                MakeClientOptions(config_, ranks_, experts, weight_slots_, options.is_durable)) {
+        clients_(state_directory, scenario, ranks_, experts, weight_slots_, options.is_durable),
+        client_(clients_.GetJobs().front().client) {
     if (options.timeline_path.empty()) return;
     Require(options.is_durable && !IsBackToBack(),
             "--timeline needs durable steps with a gap between them, so it excludes --no-durable, "
@@ -196,7 +171,8 @@ class BenchRun {
   }
 
   std::shared_ptr<const Placement> ReadPlacement() {
-    PlacementRows rows = client_.GetPlacement();
+    PlacementRows rows =
+        RemoveHosts(client_.GetPlacement(), scenario_.other_model_hosts, config_.GetMachineCount());
     if (!placements_.empty() && placements_.back()->GetRows() == rows) return placements_.back();
     return std::make_shared<Placement>(std::move(rows), config_.GetMachineCount(),
                                        config_.expert_count, config_.layer_count);
@@ -204,7 +180,7 @@ class BenchRun {
 
   void SubmitStep(BenchStep& step) {
     const auto faults = scenario_.GetFaultsOfStep(step.GetStep());
-    step.Submit(client_, membership_.GetSources(step.GetStep()), GetStepTimeout(),
+    step.Submit(clients_, membership_.GetSources(step.GetStep()), GetStepTimeout(),
                 faults.empty()
                     ? nullptr
                     : std::make_unique<FaultInjector>(state_directory_, config_, faults));
@@ -465,7 +441,8 @@ class BenchRun {
   LinkMeter link_meter_;
   RunReport report_;
   WeightSlots weight_slots_;
-  Client client_;
+  BenchClients clients_;
+  Client& client_;  // Of the first job.
   std::optional<TimelineRecorder> timeline_;
 
   // The current batch. Its steps wait for their pending calls, so they are destroyed first.

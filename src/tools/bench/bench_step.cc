@@ -20,6 +20,17 @@ Json MakeTimeBreakdown(const StepTimes& times) {
           {"announcement_seconds", GetSeconds(times.first_notice, times.acknowledged)}};
 }
 
+// Adds the result of a job with higher ranks. The number and the times are those of the slowest
+// job, from the first submission on.
+void MergeResult(StepResult other, StepResult& result) {
+  std::ranges::move(other.outputs, std::back_inserter(result.outputs));
+  std::ranges::copy(other.lost_ranks, std::back_inserter(result.lost_ranks));
+  if (other.times.acknowledged <= result.times.acknowledged) return;
+  other.times.submitted = result.times.submitted;
+  result.times = other.times;
+  result.step = other.step;
+}
+
 }  // namespace
 
 BenchStep::BenchStep(const ClusterConfig& config, const std::vector<MachineId>& ranks)
@@ -41,7 +52,7 @@ void BenchStep::Prepare(std::uint64_t step, StepTokens tokens,
   });
 }
 
-void BenchStep::Submit(Client& client, const MachineSet& sources, Timeout timeout,
+void BenchStep::Submit(BenchClients& clients, const MachineSet& sources, Timeout timeout,
                        std::unique_ptr<FaultInjector> injector) {
   RemoveTokensOfDeadMachines(sources, tokens_);
   std::vector<TokenBatch> batches;
@@ -61,12 +72,19 @@ void BenchStep::Submit(Client& client, const MachineSet& sources, Timeout timeou
     options.on_progress = std::bind_front(&FaultInjector::ReportProgress, injector_.get());
   }
   times_.submitted = std::chrono::steady_clock::now();
-  pending_step_ = client.Submit(batches, options);
+  std::span<const TokenBatch> remaining = batches;
+  for (BenchClients::Job& job : clients.GetJobs()) {
+    const std::size_t count =
+        std::ranges::upper_bound(remaining, job.ranks.back(), {}, &TokenBatch::rank) -
+        remaining.begin();
+    pending_steps_.push_back(job.client.Submit(remaining.first(count), options));
+    remaining = remaining.subspan(count);
+  }
 }
 
 void BenchStep::WaitForOutputs() {
   try {
-    pending_step_->GetOutputs();
+    for (PendingStep& step : pending_steps_) step.GetOutputs();
   } catch (const Error&) {
     // Having thrown lets the following steps succeed.
   }
@@ -74,14 +92,16 @@ void BenchStep::WaitForOutputs() {
 
 void BenchStep::Wait() {
   try {
-    result_ = pending_step_->Wait();
+    StepResult result = pending_steps_.front().Wait();
+    for (PendingStep& step : std::span(pending_steps_).subspan(1)) MergeResult(step.Wait(), result);
+    result_ = std::move(result);
     times_ = result_->times;
   } catch (const Error& error) {
     times_.acknowledged = std::chrono::steady_clock::now();
     failure_reason_ = error.what();
     is_outcome_unknown_ = dynamic_cast<const OutcomeUnknown*>(&error) != nullptr;
   }
-  pending_step_.reset();
+  pending_steps_.clear();
   if (injector_) injected_faults_ = injector_->Finish();
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "hulmesh/client.h"
+#include "tools/bench/bench_clients.h"
 #include "tools/bench/fault_injector.h"
 #include "tools/workload/result_checker.h"
 #include "tools/workload/token_values.h"
@@ -23,7 +23,7 @@ class BenchStep {
   // Generates the inputs of the local ranks.
   void Prepare(std::uint64_t step, StepTokens tokens, const TokenValueGenerator& generator);
   // Submits the tokens of `sources`. `injector` is null if the step has no faults.
-  void Submit(Client& client, const MachineSet& sources, Timeout timeout,
+  void Submit(BenchClients& clients, const MachineSet& sources, Timeout timeout,
               std::unique_ptr<FaultInjector> injector);
   // Waits for the outputs, or for an error that Wait then reports.
   void WaitForOutputs();
@@ -60,7 +60,7 @@ class BenchStep {
   StepTokens tokens_;
 
   std::unique_ptr<FaultInjector> injector_;
-  std::optional<PendingStep> pending_step_;  // Its progress callback uses `injector_`.
+  std::vector<PendingStep> pending_steps_;  // By job. Their progress callbacks use `injector_`.
   std::optional<StepResult> result_;
   StepTimes times_;
   std::string failure_reason_;

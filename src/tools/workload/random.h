@@ -23,6 +23,7 @@ enum class RandomStream : std::uint8_t {
   kBoundSample,
   kScenario,
   kOptimizer,
+  kUsage,
 };
 
 // A SplitMix64 generator. Unlike the standard distributions, its results do not depend on the
@@ -53,5 +54,10 @@ class Random : public SplitMix {
     return seed;
   }
 };
+
+template <typename Value>
+Value DrawChoice(Random& random, std::initializer_list<Value> values) {
+  return values.begin()[random.DrawIndex(values.size())];
+}
 
 }  // namespace hulmesh

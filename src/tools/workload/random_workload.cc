@@ -41,11 +41,6 @@ struct Parameters {
   double partner_probability = 0;  // That a new expert brings each other one of its clique.
 };
 
-template <typename Value>
-Value DrawChoice(Random& random, std::initializer_list<Value> values) {
-  return values.begin()[random.DrawIndex(values.size())];
-}
-
 Parameters DrawParameters(std::uint64_t seed) {
   Random random(seed, RandomStream::kScenario);
   Parameters parameters;

@@ -219,7 +219,7 @@ Json RunReport::MakeConfigJson() const {
     json["tokens"] = scenario_.spec.token_count ? *scenario_.spec.token_count
                                                 : GetWorkloadDefaults(scenario_.spec).token_count;
     if (scenario_.spec.name == kRandomWorkloadName)
-      json["scenario"] = DescribeRandomScenario(scenario_.spec.seed);
+      json["scenario"] = DescribeRandomScenario(scenario_.spec.seed) + scenario_.usage;
   } else {
     json["trace"] = scenario_.trace_path;
   }
@@ -287,7 +287,7 @@ std::string RunReport::FormatSummary() const {
   std::string text;
   if (scenario_.spec.name == kRandomWorkloadName) {
     text = fmt::format("{:<12}{}, {}\n", "scenario", scenario_.config.topology.GetName(),
-                       DescribeRandomScenario(scenario_.spec.seed));
+                       DescribeRandomScenario(scenario_.spec.seed) + scenario_.usage);
   }
   text += FormatItems(summary, "steps",
                       {{"step_count", "{:.0f} run"}, {"failed_step_count", "{:.0f} failed"}});

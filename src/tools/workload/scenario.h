@@ -23,6 +23,10 @@ struct Scenario {
   // The offline optimizer runs on this many steps: the first ones above the promised load ratio.
   std::uint64_t optimized_step_count = 0;
   bool optimizes_all_steps = false;
+  // Only `bench` supports these two, on one host and without faults.
+  int job_count = 1;             // Each job has consecutive ranks, and all submit a step together.
+  MachineSet other_model_hosts;  // Their workers have another model, which gets no tokens.
+  std::string usage;             // Continues the description of a random scenario.
 
   [[nodiscard]] std::vector<ScheduledFault> GetFaultsOfStep(std::uint64_t step) const {
     std::vector<ScheduledFault> step_faults;
