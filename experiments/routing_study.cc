@@ -56,6 +56,7 @@ struct Settings {
   int first_seed = 1;
   int seed_count = 1;
   int job_count = 1;
+  std::optional<int> odd_source_count;
   std::optional<std::size_t> step_count;  // By default 4, or the whole trace.
   double hop_milliseconds = 1.5;
   double skew_milliseconds = 0;
@@ -213,6 +214,8 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
     }
     const NetworkView view = faults.ComputeView();
     RemoveTokensOfDeadMachines(view.members, tokens);
+    if (settings.odd_source_count && step % 2 == 1)
+      RemoveTokensOfDeadMachines(MachineSet::MakeFull(*settings.odd_source_count), tokens);
     StepResult& result = results[step];
     PlannedTraffic& traffic = result.traffic = accounting.RunStep(tokens.layer, tokens.GetSpans());
     if (settings.fault != "undetected") ModelDetours(config, view, traffic);
@@ -335,6 +338,7 @@ int main(int argc, char** argv) try {
   app.add_option("--first-seed", settings.first_seed);
   app.add_option("--seeds", settings.seed_count);
   app.add_option("--jobs", settings.job_count);
+  app.add_option("--odd-sources", settings.odd_source_count, "Machines with tokens in odd steps");
   app.add_option("--steps", settings.step_count);
   app.add_option("--hop-ms", settings.hop_milliseconds, "Latency of a routing message on one hop");
   app.add_option("--skew-ms", settings.skew_milliseconds, "Time within which the sources start");

@@ -93,14 +93,18 @@ double DemandEstimate::GetMeanBytes(bool is_two_call) const {
          backup_load * sizes.GetTermBytes();
 }
 
-double DemandEstimate::GetPeakBytes(bool is_two_call) const {
+float DemandEstimate::GetPeakPortLoad() const {
   float load = 0;
   for (std::size_t machine = 0; machine < counts_.size(); ++machine) {
     if (counts_[machine] > 0) load = std::max(load, GetPortLoad(machine));
   }
+  return load;
+}
+
+double DemandEstimate::GetPeakBytes(bool is_two_call) const {
   const RecordSizes& sizes = context_.sizes;
   const float bytes = std::max(sizes.GetDispatchBytes(), is_two_call ? 0 : sizes.GetTermBytes());
-  return std::max<double>(GetMeanBytes(is_two_call), load * bytes);
+  return std::max<double>(GetMeanBytes(is_two_call), GetPeakPortLoad() * bytes);
 }
 
 double DemandEstimate::GetMeanCombineBytes() const {

@@ -23,6 +23,10 @@ class DemandEstimate {
   void AddTokens(const BatchRequest& request, MachineId source, std::size_t token_count,
                  float weight, float source_weight);
 
+  // Returns the records on the mean link in each phase.
+  [[nodiscard]] float GetMeanLoad() const;
+  // Returns the records on each link of the busiest machine, without transit traffic.
+  [[nodiscard]] float GetPeakPortLoad() const;
   // Return the bytes of the mean link, and the least bytes of the busiest one. Those of a two-call
   // step are only its dispatch.
   [[nodiscard]] double GetMeanBytes(bool is_two_call) const;
@@ -44,8 +48,6 @@ class DemandEstimate {
   [[nodiscard]] bool HasNewBusiestMachine(const Shares& earlier) const;
 
  private:
-  // Returns the records on the mean link in each phase.
-  [[nodiscard]] float GetMeanLoad() const;
   // Returns the records on each link of `machine`, less `deviation_count` sampling errors.
   [[nodiscard]] float GetPortLoad(MachineId machine, float deviation_count = 1) const;
   // Returns 1 plus the link penalty of each edge into `machine`.

@@ -6,6 +6,10 @@ namespace hulmesh {
 namespace {
 
 constexpr std::uint32_t kPriceUpdateNumbersPerRound = 1U << 16U;
+// A round says nothing about the pace of a layer that has over this many times its sources.
+constexpr int kMaxSourceRatio = 4;
+// Jobs count as concurrent until more consecutive rounds than this lack most of their sources.
+constexpr int kMaxPartialRoundCount = 1;
 
 MachineSet ListSources(std::span<const LayerDemand::Part> parts) {
   MachineSet sources;
@@ -37,34 +41,41 @@ void LayerPricer::AddSamples(int layer, std::span<const SampleGroup> groups) {
 }
 
 std::optional<LayerPrices> LayerPricer::EndRound(const StepController& controller,
-                                                 bool is_result_valid) {
-  if (context_.config.policy != Policy::kAdaptive || controller.IsRemainder()) return std::nullopt;
+                                                 bool is_result_valid, PriceUpdate& last_update) {
   const Request& request = controller.GetRequest();
   Layer& layer = layers_[request.layer];
-  if (!controller.IsPriced()) {
-    QueueLayer(request.layer);
-    return std::nullopt;
-  }
+  last_update.are_jobs_concurrent = layer.partial_round_count <= kMaxPartialRoundCount;
+  if (controller.IsRemainder()) return std::nullopt;
+  QueueLayer(request.layer);
+  if (!controller.IsPriced()) return std::nullopt;
+
   layer.demand.ExpireIdleSources();
-  const std::vector parts = layer.demand.ListParts(context_.graph->GetView().members);
   layer.steps = controller.GetSteps();
   layer.round_graph = context_.graph;
   layer.is_two_call = request.is_two_call;
   layer.has_short_steps = request.is_optional;
-  const auto has_tokens = [](const LayerDemand::Part& part) { return part.round_token_count > 0; };
-  layer.are_jobs_concurrent = 2 * std::ranges::count_if(parts, has_tokens) > request.source_count;
+  const std::vector parts = layer.demand.ListParts(context_.graph->GetView().members);
+  const auto active_count = std::ranges::count_if(
+      parts, [](const LayerDemand::Part& part) { return part.round_token_count > 0; });
+  layer.partial_round_count = 2 * active_count >= request.source_count
+                                  ? 0
+                                  : std::min(layer.partial_round_count, kMaxPartialRoundCount) + 1;
+  last_update.are_jobs_concurrent = layer.partial_round_count <= kMaxPartialRoundCount;
+  if (!is_result_valid || kMaxSourceRatio * active_count < std::ssize(parts)) {
+    last_update.start_pace.reset();
+    return std::nullopt;
+  }
+
   const std::optional<StepController::Result>& result = controller.GetResult();
-  if (result && is_result_valid) {
-    if (LayerDemand::IsRoundTypical(parts)) {
-      CancelSolution(request.layer);
-      layer.levels = result->levels;
-      return MakePrices(request.layer, ListSources(parts), result->seconds_per_token);
-    }
+  if (!result) return std::nullopt;
+  if (!LayerDemand::IsRoundTypical(parts)) {
     layer.levels.load_ratio = result->levels.load_ratio;
     layer.levels.round_trip_time = result->levels.round_trip_time;
+    return std::nullopt;
   }
-  QueueLayer(request.layer);
-  return std::nullopt;
+  CancelSolution(request.layer);
+  layer.levels = result->levels;
+  return MakePrices(request.layer, ListSources(parts), result->seconds_per_token);
 }
 
 void LayerPricer::HandleEpoch(bool is_root) {

@@ -22,15 +22,10 @@ class LayerPricer {
   [[nodiscard]] std::unique_ptr<StepController> BeginRound(const Request& request, Time now);
   // Takes samples that the round's controller has accepted.
   void AddSamples(int layer, std::span<const SampleGroup> groups);
-  // Takes a controller after its last price update. Returns the layer's new prices, if it has any.
-  // Without `is_result_valid`, they are not those of the round.
+  // Takes a controller with its last price update, and completes that. Returns the layer's new
+  // prices, if it has any. Without `is_result_valid`, they are not those of the round.
   [[nodiscard]] std::optional<LayerPrices> EndRound(const StepController& controller,
-                                                    bool is_result_valid);
-
-  // True if the layer's latest round has had the tokens of most sources of all running jobs.
-  [[nodiscard]] bool AreJobsConcurrent(int layer) const {
-    return layers_.at(layer).are_jobs_concurrent;
-  }
+                                                    bool is_result_valid, PriceUpdate& last_update);
 
   // Call these after each change of the context's members, graph or placement.
   void HandleEpoch(bool is_root);
@@ -52,7 +47,7 @@ class LayerPricer {
     std::shared_ptr<const LinkGraph> round_graph;
     bool is_two_call = false;
     bool has_short_steps = false;
-    bool are_jobs_concurrent = false;
+    int partial_round_count = 0;  // The latest ones without most sources of the running jobs.
   };
   // The solver's work on one layer.
   struct Solution {

@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration kShortStepLifetime = 500ms;
 // A report waits this long for the caller to send the tokens that its price update has released.
 constexpr Duration kMaxReportDelay = 2ms;
-// Steps that join a round later delay a batch by at most this factor.
-constexpr double kMaxDelayFactor = 2;
+// The other steps of a round delay a batch by at most this factor.
+constexpr double kMaxDelayFactor = 3;
 
 // Returns false if `groups` have no sample of `source` for `token_count` tokens.
 bool EraseSample(MachineId source, std::size_t token_count, std::vector<SampleGroup>& groups) {
@@ -176,19 +176,21 @@ void LayerRound::RemoveBatch(PacedBatch* router) {
   router->SetDestructionCallback({});
 }
 
-// All batches of a round end together. But no step is slower than with an equal share of the links.
-void LayerRound::ApplySchedule(Batch& batch, SendSchedule schedule, Time now) const {
-  const double seconds = schedule.timeout_seconds + schedule.remaining_seconds;
-  if (steps_.size() > 1 && !batch.deadline) {
-    const double fair_seconds = batch.job_seconds * static_cast<double>(steps_.size());
-    batch.deadline = now + ConvertToDuration(std::min(kMaxDelayFactor * seconds, fair_seconds));
-  }
-  if (batch.deadline && now + ConvertToDuration(seconds) > *batch.deadline) {
-    schedule = {.remaining_seconds =
-                    static_cast<float>(ConvertToSeconds(std::max(*batch.deadline, now) - now)),
-                .expected_seconds = schedule.expected_seconds};
-  }
-  batch.router->SetSchedule(now, schedule);
+// All batches of a round end together. A batch leaves that schedule if an equal share of the links
+// is much faster for its step, or if later steps keep extending the round.
+void LayerRound::ApplySchedule(Batch& batch, const SendSchedule& schedule, Time now) const {
+  if (batch.has_own_schedule) return;
+  if (batch.first_round_seconds == 0) batch.first_round_seconds = schedule.expected_seconds;
+  const double own_seconds =
+      std::min(batch.job_seconds * static_cast<double>(steps_.size()), batch.first_round_seconds);
+  batch.has_own_schedule =
+      steps_.size() > 1 && schedule.expected_seconds > kMaxDelayFactor * own_seconds;
+  if (!batch.has_own_schedule) return batch.router->SetSchedule(now, schedule);
+  const double unsent_share = static_cast<double>(batch.router->GetUnsentCount()) /
+                              static_cast<double>(batch.announced_count);
+  batch.router->SetSchedule(now,
+                            {.remaining_seconds = static_cast<float>(unsent_share * own_seconds),
+                             .expected_seconds = schedule.expected_seconds});
 }
 
 }  // namespace hulmesh

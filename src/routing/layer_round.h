@@ -22,7 +22,8 @@ class LayerRound {
     double job_seconds = 0;             // Its step's part of the time of the busiest link.
 
     std::size_t announced_count = 0;
-    std::optional<Time> deadline;  // For its last token, if the round has other steps.
+    double first_round_seconds = 0;  // SendSchedule::expected_seconds of its first schedule.
+    bool has_own_schedule = false;
   };
 
   // `context` must outlive the round.
@@ -66,7 +67,7 @@ class LayerRound {
   void ReplaceRelay(const std::function<bool(const Batch&)>& is_kept);
   void AnnounceBatch(Batch& batch);
   void RemoveBatch(PacedBatch* router);
-  void ApplySchedule(Batch& batch, SendSchedule schedule, Time now) const;
+  void ApplySchedule(Batch& batch, const SendSchedule& schedule, Time now) const;
 
   const RoutingContext& context_;
   std::shared_ptr<StepRelay> relay_;

@@ -80,9 +80,10 @@ struct SendSchedule {
 
 // How sources start the next step.
 struct StartPace {
-  float min_seconds = 0;   // The least time over which they spread it until a price update.
-  bool is_skewed = false;  // The mean link allows the load promise.
-  HULMESH_FIELDS(min_seconds, is_skewed)
+  float min_seconds = 0;      // The least time over which they spread it until a price update.
+  bool is_skewed = false;     // The mean link allows the load promise.
+  bool needs_prices = false;  // It does, but not on the prices of the sources' own expert counts.
+  HULMESH_FIELDS(min_seconds, is_skewed, needs_prices)
 };
 
 struct PriceUpdate {
@@ -93,7 +94,8 @@ struct PriceUpdate {
   std::optional<SendSchedule> schedule;  // Empty while the root has no estimate.
   Bytes link_penalties;  // Empty, or a result of EncodeLinkPenalties for the next tokens.
   std::optional<StartPace> start_pace;  // Only in the last price update.
-  bool are_jobs_concurrent = false;     // In the last one, as LayerPricer::AreJobsConcurrent.
+  // In the last price update: the layer's rounds have most sources of all running jobs.
+  bool are_jobs_concurrent = false;
   HULMESH_FIELDS(layer, number, is_last, new_steps, schedule, link_penalties, start_pace,
                  are_jobs_concurrent)
 };

@@ -22,6 +22,12 @@ constexpr int kMinHotEdgeCost = 4 * kHopCost;
 // Each position in the rotation of its ports adds the cost of its cheapest edge over this.
 constexpr int kRotationDivisor = 5;
 
+// What a source's link costs more once its unpriced backups equal the load of the mean link.
+// Measurements: journal/routing-first-steps.md.
+constexpr float kExcessBackupHopCount = 20;
+// Without feedback, a stronger round robin damps the errors of the prices.
+constexpr int kOpenLoopTurnFactor = 3;
+
 // Returns the weight of a tree's depth against its size: 1 if a token's round trip takes all of the
 // step's time, and 0 if it takes under an eighth.
 float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration busiest_link_time) {
@@ -160,7 +166,7 @@ void PacedBatch::RouteNextToken(Time /*now*/, TokenRoute& route) {
   if (IsSmall() && !relay_) return;
   VisitTreeLinks(context_.config.topology, context_.machine, route,
                  [&](LinkId edge, const Subtree& subtree) {
-                   context_.builder.TakeTurn(edge);
+                   context_.builder.TakeTurn(edge, HasRoundPrices() ? 1 : turn_factor_);
                    if (!use_counts_.empty()) ++use_counts_[edge];
                    if (relay_) relay_->AddEdge(edge, subtree.slots);
                  });
@@ -180,21 +186,52 @@ void PacedBatch::RouteBlock() {
     queries[index] = {&request_, context_.machine, tokens_[block_start_ + index]};
   }
   const std::shared_ptr<const Bytes>& link_penalties =
-      relay_ && relay_->GetLinkPenalties() ? relay_->GetLinkPenalties() : initial_penalties_;
+      HasRoundPrices() ? relay_->GetLinkPenalties() : initial_penalties_;
   const std::span<const Cost> costs = (link_penalties ? costs_ : unpriced_costs_)
                                           .GetCosts(context_, request_.layer, link_penalties);
   const bool rotates_ports = link_penalties && context_.config.link_bytes_per_second > 0 &&
                              block_.size() == 1 && tokens_.size() < 2 * kMinBlockCount;
-  context_.builder.RouteBlock(*context_.graph,
-                              rotates_ports ? std::span<const Cost>(RotateHostPorts(costs)) : costs,
-                              depth_weight_, std::span(queries).first(block_.size()), block_);
+  const bool spreads_backups = backup_cost_ > 0 && !HasRoundPrices();
+  std::vector<Cost> own_costs;
+  if (rotates_ports || spreads_backups) {
+    own_costs.assign(costs.begin(), costs.end());
+    use_counts_.resize(costs.size());
+    if (rotates_ports) RotateHostPorts(costs, own_costs);
+    if (spreads_backups) PriceBackupLinks(own_costs);
+  }
+  context_.builder.RouteBlock(*context_.graph, own_costs.empty() ? costs : own_costs, depth_weight_,
+                              std::span(queries).first(block_.size()), block_);
 }
 
-std::vector<Cost> PacedBatch::RotateHostPorts(std::span<const Cost> link_costs) {
+void PacedBatch::BalanceLocally(float priced_token_count, float mean_link_load) {
+  if (IsSmall()) return;
+  turn_factor_ = kOpenLoopTurnFactor;
+  const auto token_count = static_cast<float>(tokens_.size());
+  // If batch sizes vary that much, the other sources' traffic does too.
+  if (token_count > priced_token_count)
+    priced_token_count = std::max(0.0F, 2 * priced_token_count - token_count);
+  if (request_.backup_holders.empty() || mean_link_load <= 0 ||
+      kExcessBackupHopCount * (token_count - priced_token_count) < mean_link_load) {
+    return;
+  }
+  priced_share_ = priced_token_count / token_count;
+  backup_cost_ = kExcessBackupHopCount * kHopCost / mean_link_load;
+}
+
+void PacedBatch::PriceBackupLinks(std::span<Cost> costs) const {
+  for (int port = 0; port < kPortCount; ++port) {
+    const LinkId edge = context_.graph->GetReverseLink(MakeLinkId(context_.machine, port));
+    const float excess_count =
+        static_cast<float>(use_counts_[edge]) - priced_share_ * static_cast<float>(sent_count_);
+    costs[edge] = static_cast<Cost>(std::min<float>(
+        kMaxLinkCost,
+        static_cast<float>(costs[edge]) + backup_cost_ * std::max(0.0F, excess_count)));
+  }
+}
+
+void PacedBatch::RotateHostPorts(std::span<const Cost> link_costs, std::span<Cost> costs) const {
   const LinkGraph& graph = *context_.graph;
   const std::size_t top_k = context_.config.top_k;
-  std::vector<Cost> costs(link_costs.begin(), link_costs.end());
-  use_counts_.resize(costs.size());
   CandidateHosts candidates(graph, request_);
   for (const ExpertId expert : request_.expert_ids.subspan(tokens_[sent_count_] * top_k, top_k)) {
     if (expert == kNoExpert) continue;
@@ -217,7 +254,6 @@ std::vector<Cost> PacedBatch::RotateHostPorts(std::span<const Cost> link_costs) 
           std::min(kMaxLinkCost, link_costs[edge] + position * min_cost / kRotationDivisor));
     }
   }
-  return costs;
 }
 
 }  // namespace hulmesh

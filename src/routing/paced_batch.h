@@ -59,6 +59,10 @@ class PacedBatch final : public BatchRouter {
   void SetDestructionCallback(std::function<void()> callback) {
     on_destruction_ = std::move(callback);
   }
+  // For a batch that gets no feedback: strengthens the round robin, and spreads the backups over
+  // this source's links, as far as the batch has more tokens than `priced_token_count`, which its
+  // prices assume. The mean link has `mean_link_load` records.
+  void BalanceLocally(float priced_token_count, float mean_link_load);
   // Selects the shape of the trees for a step whose busiest link needs `time`.
   void SetBusiestLinkTime(Duration time);
   void SetSchedule(Time now, const SendSchedule& schedule);
@@ -67,11 +71,14 @@ class PacedBatch final : public BatchRouter {
   // Returns the tokens that are due at `time`, with fractions.
   [[nodiscard]] double GetDueCount(Time time) const;
   [[nodiscard]] std::size_t GetNextBlockSize() const;
+  [[nodiscard]] bool HasRoundPrices() const { return relay_ && relay_->GetLinkPenalties(); }
   void RouteBlock();
-  // Returns `link_costs` with a round robin over the links into each hot host of the next token
-  // that has no replica. Sources start it at different ports, so those links' loads vary a third
+  // Adds to `costs` a round robin over the links into each hot host of the next token that has no
+  // replica. Sources start it at different ports, so those links' loads vary a third
   // less than with independent choices. Measurements: journal/routing-port-rotation.md.
-  [[nodiscard]] std::vector<Cost> RotateHostPorts(std::span<const Cost> link_costs);
+  void RotateHostPorts(std::span<const Cost> link_costs, std::span<Cost> costs) const;
+  // Adds to `costs` the price of the backups that this source's links have beyond the assumed ones.
+  void PriceBackupLinks(std::span<Cost> costs) const;
 
   RoutingContext& context_;
   CostCache& unpriced_costs_;
@@ -84,7 +91,11 @@ class PacedBatch final : public BatchRouter {
   std::shared_ptr<const Bytes> initial_penalties_;
   std::function<void()> on_destruction_;
   CostCache costs_;
-  std::vector<std::uint8_t> use_counts_;  // Records on each edge; empty without RotateHostPorts.
+  // Records on each edge; empty without RotateHostPorts and PriceBackupLinks.
+  std::vector<std::uint16_t> use_counts_;
+  int turn_factor_ = 1;
+  float priced_share_ = 0;  // Of the backups.
+  float backup_cost_ = 0;   // What each of the others adds to its first link; 0 if they are few.
   // The routes of the tokens from `block_start_`, and the view that they are for.
   std::vector<TokenRoute> block_;
   std::size_t block_start_ = 0;

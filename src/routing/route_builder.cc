@@ -119,10 +119,10 @@ void RouteBuilder::RouteBlock(const LinkGraph& graph, std::span<const Cost> link
   }
 }
 
-void RouteBuilder::TakeTurn(LinkId edge) {
+void RouteBuilder::TakeTurn(LinkId edge, int factor) {
   turns_.resize(config_.topology.GetLinkIdCount());
   turns_[edge] =
-      static_cast<std::uint16_t>(turns_[edge] - turns_[edge] / kMaxTurnCount + turn_size_);
+      static_cast<std::uint16_t>(turns_[edge] - turns_[edge] / kMaxTurnCount + factor * turn_size_);
 }
 
 bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> link_costs,

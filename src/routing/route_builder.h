@@ -81,8 +81,8 @@ class RouteBuilder {
                   std::span<const RouteQuery> queries, std::span<TokenRoute> routes);
   // Weighted round robin, as stride scheduling: records that a source has used `edge`, which makes
   // it cost a share more for a while. So edges that tie are used in inverse proportion to their
-  // costs.
-  void TakeTurn(LinkId edge);
+  // costs. `factor` multiplies that share.
+  void TakeTurn(LinkId edge, int factor);
   // Returns the cost of the cheapest backup path, and overwrites `path` with it. A backup loads a
   // link as the combine record of the reverse edge does. Both machines are members.
   int FindBackupPath(const LinkGraph& graph, std::span<const Cost> link_costs, MachineId source,

@@ -35,6 +35,8 @@ constexpr Duration kRefreshInterval = 200ms;
 // A source's mean batch size covers this many batches, or this many of each layer.
 constexpr int kMinAveragedBatchCount = 8;
 constexpr int kAveragedPassCount = 4;
+// A longer run of calls without tokens counts as this many.
+constexpr std::uint64_t kMaxAveragedCallCount = 4;
 
 // A holder loses its rank only if its path costs this many times the best one, with and without
 // prices. The backups themselves raise their path's price up to eightfold, and a change of holder
@@ -160,14 +162,16 @@ class TreeRouter final : public Router {
   std::unique_ptr<BatchRouter> BeginBatch(const RoutingStepId& id, const BatchRequest& request,
                                           bool is_two_call, Time now) override {
     ValidateRequest(request);
-    begun_step_ = id;
+    const RoutingStepId previous = std::exchange(begun_step_, id);
     auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
     const std::size_t token_count = batch->GetUnsentCount();
     if (token_count == 0) return batch;
     Layer& layer = layers_[request.layer];
     if (std::exchange(layer.begun_step, id) != id || mean_token_count_ == 0) {
       layer.begun_token_count = token_count;
-      AverageTokenCount(token_count);
+      AverageBatch(token_count, previous.job == id.job && previous.index < id.index
+                                    ? id.index - previous.index
+                                    : 1);
     }
     const bool limits_link_load = IsAdaptive() && context_.config.link_bytes_per_second > 0;
     if ((batch->IsSmall() && !limits_link_load) || context_.graph->GetMemberCount() == 1)
@@ -220,11 +224,17 @@ class TreeRouter final : public Router {
     const bool allows_price_updates =
         control_bytes >= min_control_bytes ||
         demand.GetMeanBytes(is_two_call) >= kMinStepMessageCount * context_.GetLinkIdCount();
-    // A short step gets no feedback, so a new layer waits once for its prices. Pipelined steps do
-    // not, since the root would run all their solvers at once.
-    const bool is_held = limits_link_load && !is_paced && allows_price_updates &&
-                         !layer.link_penalties && !HasActiveRound(request.layer) &&
-                         !std::exchange(layer.was_held, true);
+    // A short step gets no feedback, so a new layer waits once for its prices if the load promise
+    // depends on them. Pipelined steps do not, since the root would run all their solvers at once.
+    const bool is_held = limits_link_load && latest_step_needs_prices_ && !is_paced &&
+                         allows_price_updates && !layer.link_penalties &&
+                         !HasActiveRound(request.layer) && !std::exchange(layer.was_held, true);
+    if (limits_link_load && !is_paced) {
+      const float call_token_count = mean_token_count_ / mean_call_count_;
+      batch->BalanceLocally(
+          has_prices ? call_token_count : 0,
+          demand.GetMeanLoad() * call_token_count / static_cast<float>(token_count));
+    }
 
     const Request round_request{static_cast<std::uint16_t>(request.layer),
                                 is_two_call,
@@ -357,12 +367,15 @@ class TreeRouter final : public Router {
     });
   }
 
-  void AverageTokenCount(std::size_t token_count) {
+  // `call_count` includes the calls without tokens since the previous batch.
+  void AverageBatch(std::size_t token_count, std::uint64_t call_count) {
     averaged_batch_count_ = std::min(
         averaged_batch_count_ + 1,
         std::max(kMinAveragedBatchCount, kAveragedPassCount * context_.config.layer_count));
-    mean_token_count_ = std::lerp(mean_token_count_, static_cast<float>(token_count),
-                                  1 / static_cast<float>(averaged_batch_count_));
+    const float weight = 1 / static_cast<float>(averaged_batch_count_);
+    mean_token_count_ = std::lerp(mean_token_count_, static_cast<float>(token_count), weight);
+    mean_call_count_ = std::lerp(
+        mean_call_count_, static_cast<float>(std::min(call_count, kMaxAveragedCallCount)), weight);
   }
 
   // Returns the demand of `source_count` sources with batches like that of `request`.
@@ -487,9 +500,8 @@ class TreeRouter final : public Router {
   void PublishPriceUpdate(Round& round, PriceUpdate price_update, Time now) {
     if (price_update.is_last) {
       const std::unique_ptr<StepController> controller = std::move(round.controller);
-      if (const auto prices = pricer_.EndRound(*controller, !round.has_old_placement))
+      if (const auto prices = pricer_.EndRound(*controller, !round.has_old_placement, price_update))
         HandleLayerPrices(*prices);
-      price_update.are_jobs_concurrent = pricer_.AreJobsConcurrent(price_update.layer);
     }
     HandlePriceUpdate(price_update, now);
   }
@@ -504,9 +516,10 @@ class TreeRouter final : public Router {
     round.state.HandlePriceUpdate(price_update, now);
     for (const Port port : position_.child_ports)
       SendMessage(port, MessageType::kPriceUpdate, price_update);
-    if (price_update.start_pace && !round.has_old_placement) {
+    if (price_update.start_pace) {
       layer.start_seconds = price_update.start_pace->min_seconds;
       context_.is_latest_step_skewed = price_update.start_pace->is_skewed;
+      latest_step_needs_prices_ = price_update.start_pace->needs_prices;
     }
     if (!price_update.is_last) return;
     layer.are_jobs_concurrent = price_update.are_jobs_concurrent;
@@ -522,7 +535,8 @@ class TreeRouter final : public Router {
     layer.source_count = prices.sources.ToSet().GetCount();
     layer.includes_this_source = prices.sources.Contains(context_.machine);
     latest_layer_ = prices.layer;
-    if (const auto round = rounds_.find(prices.layer); round != rounds_.end())
+    if (const auto round = rounds_.find(prices.layer);
+        round != rounds_.end() && layer.includes_this_source)
       round->second.state.SetLinkPenalties(layer.link_penalties);
   }
 
@@ -554,10 +568,12 @@ class TreeRouter final : public Router {
   CostCache retry_costs_;
   std::vector<Layer> layers_;
   int latest_layer_ = 0;
-  std::map<int, Round> rounds_;  // By layer.
+  bool latest_step_needs_prices_ = true;  // As in StartPace. A new layer is assumed to be alike.
+  std::map<int, Round> rounds_;           // By layer.
   LayerPricer pricer_;
   RoutingStepId begun_step_;    // Of the latest batch, however small.
   float mean_token_count_ = 0;  // As in SourceSample.
+  float mean_call_count_ = 1;   // For each of those batches.
   int averaged_batch_count_ = 0;
   Time message_time_ = Time::min() / 2;  // Of the latest request or price update.
   // kControlShare of the busiest link since the latest price update.

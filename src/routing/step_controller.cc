@@ -19,12 +19,17 @@ constexpr double kMinPacedShare = 0.7;
 // Price updates carry no prices while sources keep starting, and fewer than this share of them
 // have.
 constexpr float kMinStartedShare = 0.9F;
+// Under half of them, a gap of this length between two starts does not mean that the others are
+// idle.
+constexpr Duration kMaxStartGap = std::chrono::milliseconds(10);
 // A step whose sources send nothing during this many price updates is left alone.
 constexpr int kMaxIdleReportCount = 16;
 // The load ratio that the router promises for skewed steps.
 constexpr double kPromisedRatio = 1.2;
 // It cannot keep that promise if a lower bound on the busiest link is above this ratio.
 constexpr double kMaxSkewedBoundRatio = 1.17;
+// A step keeps it without prices up to this estimate of its ratio; journal/routing-first-steps.md.
+constexpr double kMaxUnpricedRatio = 1;
 // The weight of one step in its layer's bound, whose estimates have outliers of 9%.
 constexpr double kBoundRatioWeight = 1.0 / 3;
 // The loads of a solver that is still running, or of the first reports alone, exceed the bound.
@@ -103,8 +108,9 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   const std::uint32_t price_update = next_report_++;
   has_report_ = true;
   round_trip_time_ = now - price_updates_[price_update].time;
-  has_new_sources_ = sample_time_ > price_updates_[price_update].time;
   source_count_ = std::max(source_count_, counters[CounterLayout::kSourceCountIndex]);
+  const Duration start_gap = 2 * source_count_ < request_.source_count ? kMaxStartGap : Duration{};
+  has_new_sources_ = sample_time_ + start_gap > price_updates_[price_update].time;
   token_count_ -= static_cast<float>(counters[CounterLayout::kWithdrawnCountIndex]);
   ScheduleSolver(now);
 
@@ -163,7 +169,7 @@ void StepController::ClassifyDemand() {
       !request_.is_optional && levels_.phase.empty() &&
       context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) < kMinGuidedSeconds;
   is_sending_finished_ |= is_short_first_step;
-  is_held_ = is_short_first_step && IsSkewed();
+  is_held_ = is_short_first_step && NeedsPrices();
   if (levels_.phase.empty() && !context_.is_latest_step_skewed) bound_ratio_ = kPromisedRatio;
 }
 
@@ -171,17 +177,29 @@ bool StepController::IsSkewed() const {
   return std::max(mean_load_ratio_, bound_ratio_) <= kMaxSkewedBoundRatio;
 }
 
+// Without the root's prices, the busiest machine's links also get the transit load of a mean link.
+bool StepController::NeedsPrices() const {
+  const double load = demand_.GetPeakPortLoad() + demand_.GetMeanLoad();
+  const double switch_load =
+      switch_bytes_ / static_cast<double>(context_.config.GetResultRowBytes());
+  return mean_load_ratio_ <= kMaxSkewedBoundRatio &&
+         GetPortRatio() * load > kMaxUnpricedRatio * switch_load;
+}
+
+// A host's links carry a record where its port on the switch carries a row.
+double StepController::GetPortRatio() const {
+  const ClusterConfig& config = context_.config;
+  return std::max(
+      context_.sizes.GetDispatchBytes() / static_cast<double>(config.GetDispatchRowBytes()),
+      context_.sizes.GetTermBytes() / static_cast<double>(config.GetResultRowBytes()));
+}
+
 // After n round trips, the busiest link exceeds its bound by a share of about the mean link's load
 // ratio over n. That must fit into the margin of the promise; journal/routing-pace.md.
 double StepController::ComputeRoundTripCount() const {
   if (!IsSkewed()) return kMinRoundTripCount;
-  // A host's links carry a record where its port on the switch carries a row.
-  const ClusterConfig& config = context_.config;
-  const double port_ratio = std::max(
-      context_.sizes.GetDispatchBytes() / static_cast<double>(config.GetDispatchRowBytes()),
-      context_.sizes.GetTermBytes() / static_cast<double>(config.GetResultRowBytes()));
   const double bound_ratio =
-      std::min(kMaxSkewedBoundRatio, std::max({port_ratio, mean_load_ratio_, bound_ratio_}));
+      std::min(kMaxSkewedBoundRatio, std::max({GetPortRatio(), mean_load_ratio_, bound_ratio_}));
   const double excess = (has_new_demand_ ? kNewDemandFactor : 1) * mean_load_ratio_;
   return std::max(
       levels_.load_ratio > kMaxSafeLoadRatio ? kMinUnsafeRoundTripCount : kMinRoundTripCount,
@@ -420,26 +438,31 @@ PriceUpdate StepController::MakePriceUpdate(Time now) {
   if (record.released_count == 0)
     next_price_update_time_ = now + ConvertToDuration(GetMinPriceUpdateSeconds());
   price_update.is_last = is_sending_finished_ && !IsSolving();
-  if (price_update.is_last && objectives_ && !IsRemainder()) StoreResult(price_update);
+  if (price_update.is_last && switch_bytes_ > 0 && !IsRemainder()) {
+    if (objectives_) StoreResult();
+    price_update.start_pace = ComputeStartPace();
+  }
   if (price_updates_.size() == kCountedPriceUpdateCount)
     price_updates_.erase(price_updates_.begin());
   price_updates_[next_price_update_++] = record;
   return price_update;
 }
 
-void StepController::StoreResult(PriceUpdate& price_update) {
+StartPace StepController::ComputeStartPace() const {
+  // The next step probably needs the solver too, if the demand has changed or has little margin.
+  const bool needs_solver =
+      (has_new_demand_ && !levels_.phase.empty()) || ComputeRoundTripCount() > kMinRoundTripCount;
+  return {request_.is_optional ? 0 : static_cast<float>(GetFeedbackSeconds(needs_solver)),
+          mean_load_ratio_ <= kMaxSkewedBoundRatio, NeedsPrices()};
+}
+
+void StepController::StoreResult() {
   const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
   const double load_ratio = reported_count_ > kNegligibleShare * token_count_
                                 ? peak_bytes * token_count_ / reported_count_ / switch_bytes_
                                 : 0;
   levels_.load_ratio =
       std::max(load_ratio, std::min(levels_.load_ratio, kPromisedRatio) - kLoadRatioDecay);
-  // The next step probably needs the solver too, if the demand has changed or has little margin.
-  const bool needs_solver =
-      (has_new_demand_ && !levels_.phase.empty()) || ComputeRoundTripCount() > kMinRoundTripCount;
-  price_update.start_pace = {
-      request_.is_optional ? 0 : static_cast<float>(GetFeedbackSeconds(needs_solver)),
-      mean_load_ratio_ <= kMaxSkewedBoundRatio};
   result_ = {
       {objectives_->phase.GetLevels(), objectives_->overlap.GetLevels(), demand_.GetShares(),
        context_.graph, context_.placement, levels_.load_ratio, round_trip_time_, bound_ratio_},

@@ -69,6 +69,10 @@ class StepController {
   [[nodiscard]] bool IsAwaitingSources() const;
   // True if the router can keep the load promise in this step.
   [[nodiscard]] bool IsSkewed() const;
+  // True if it can, but probably not on the prices of the sources' own expert counts.
+  [[nodiscard]] bool NeedsPrices() const;
+  // Returns the load ratio of a hot host's links if they have equal shares and no other traffic.
+  [[nodiscard]] double GetPortRatio() const;
   // True while the sources wait for the solver's prices.
   [[nodiscard]] bool IsHolding() const { return is_held_ && IsSolving(); }
   void UpdateSwitchBytes();
@@ -96,8 +100,8 @@ class StepController {
   // releases.
   float ReleaseTokens(Time now, PriceUpdate& price_update);
   [[nodiscard]] PriceUpdate MakePriceUpdate(Time now);
-  // Sets `result_`, and the start pace of the last price update.
-  void StoreResult(PriceUpdate& price_update);
+  [[nodiscard]] StartPace ComputeStartPace() const;
+  void StoreResult();
   void AddUnplannedLoads(std::vector<float>& phase_loads,
                          std::vector<float>& overlapped_loads) const;
 

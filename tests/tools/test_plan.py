@@ -144,6 +144,15 @@ def test_step_with_new_hot_hosts_loads_the_links_like_a_first_step(run_plan):
     assert shifted_bytes <= 1.12 * first_bytes
 
 
+def test_first_pass_of_uneven_short_steps_keeps_the_limit_without_waiting(run_plan):
+    flags = "--workload small_decode --torus 4x4x1 --tokens 64 --hidden 7168 --link-rate 10Gbit"
+    steps = run_plan(*flags.split(), "--layers", 24, "--steps", 24, "--optimize", 0)["steps"]
+    assert sum(step["send_seconds"] > 0 for step in steps) <= 6
+    # With all backups of a large batch on one link, the mean is 1.08.
+    assert np.mean([step["load_ratio"] for step in steps]) <= 0.95
+    assert max(step["load_ratio"] for step in steps) <= 1.2
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]
