@@ -9,7 +9,6 @@ namespace hulmesh {
 namespace {
 
 // Each is more than a cluster uses in a year.
-constexpr StepId kStepGap = 500'000'000'000;
 constexpr LogPosition kPositionGap = 10 * kStepGap;
 constexpr Epoch kEpochGap = 5'000'000;
 // A machine never joins a log that has another record for its epoch, so members start apart.

@@ -6,6 +6,9 @@
 
 namespace hulmesh {
 
+// A recovery skips more steps than this, which is more than a cluster uses in a year.
+inline constexpr StepId kStepGap = 500'000'000'000;
+
 struct LogRecovery {
   std::vector<EtcdRequest> requests;  // To run in order, while no machine reaches etcd.
   StepId next_step = 0;

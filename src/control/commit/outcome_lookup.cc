@@ -1,5 +1,7 @@
 #include "control/commit/outcome_lookup.h"
 
+#include "control/commit/log_recovery.h"
+
 namespace hulmesh {
 namespace {
 
@@ -57,10 +59,12 @@ RangeSet OutcomeLookup::ListRetainedChunks() const {
   const RangeSet steps = registry.retention.GetRetainedSteps(registry.decided_step_count);
   RangeSet chunks;
   for (const auto& [begin, end] : steps.GetRanges()) {
+    // A recovery by version 0.3.0 has not recorded its skipped steps.
+    if (end <= first_step || end - std::max(begin, first_step) > kStepGap) continue;
     const RangeSet::Range range{
         std::max(begin, first_step) / chunk_length,
         std::min(end + chunk_length - 1, registry.decided_step_count) / chunk_length};
-    if (first_step < end && range.begin < range.end) chunks.InsertRange(range);
+    chunks.InsertRange(range);
   }
   return chunks;
 }

@@ -95,6 +95,10 @@ void Rebalancer::UpdateHosts() {
     has_changed = true;
   }
   if (failing_replicas_ != state_.failing_replicas) {
+    // Such a worker may fail its next expert too, which only tokens can show.
+    for (const Replica& replica : state_.failing_replicas.replicas) {
+      if (!failing_replicas_.Contains(replica)) failed_hosts_.Insert(replica.machine);
+    }
     failing_replicas_ = state_.failing_replicas;
     has_changed = true;
   }
@@ -232,8 +236,9 @@ void Rebalancer::EndBackoffs(Time now) {
 }
 
 void Rebalancer::UpdateCrashBackoffs(Time now) {
-  if (polled_hosts_ != live_hosts_) {
-    for (const MachineId host : (polled_hosts_ - live_hosts_).ToVector()) {
+  if (polled_hosts_ != live_hosts_ || !failed_hosts_.IsEmpty()) {
+    for (const MachineId host :
+         ((polled_hosts_ - live_hosts_) | std::exchange(failed_hosts_, {})).ToVector()) {
       const auto [entry, is_first_crash] = crash_backoffs_.try_emplace(host);
       CrashBackoff& backoff = entry->second;
       const Duration interval = now - std::exchange(backoff.crash_time, now);

@@ -138,6 +138,7 @@ class Rebalancer {
   std::map<MachineId, CrashBackoff> crash_backoffs_;
   MachineSet live_hosts_;    // `serving_hosts_`, and the busy workers and those of other models.
   MachineSet polled_hosts_;  // The value of `live_hosts_` in UpdateCrashBackoffs.
+  MachineSet failed_hosts_;  // With a new failing replica since then.
   Time next_collection_time_{};
   Time next_change_time_{};
   Time budget_repair_time_ = kNever;  // The next attempt to remove replicas above the budget.

@@ -103,6 +103,20 @@ TEST_F(RebalancerTest, ReplacesAFailingReplicaAndNeverReliesOnOne) {
   }
 }
 
+TEST_F(RebalancerTest, HostWhoseNewReplicasKeepFailingGetsThemEverMoreRarely) {
+  std::vector<Replica>& failing_replicas = driver_.GetState().failing_replicas.replicas;
+  for (int step = 0; step < 24; ++step) {
+    RunSkewedSteps(1, step / 2);
+    for (ExpertId expert = 0; expert < kExpertCount; ++expert) {
+      const Replica replica{0, expert, 0};
+      if (replica.IsIn(driver_.GetPlacement()) &&
+          std::ranges::count(failing_replicas, replica) == 0)
+        failing_replicas.insert(std::ranges::lower_bound(failing_replicas, replica), replica);
+    }
+  }
+  EXPECT_LE(failing_replicas.size(), 4);
+}
+
 TEST_F(RebalancerTest, ExpertThatHasFailedEverywhereKeepsALiveReplica) {
   ClusterState& state = driver_.GetState();
   for (MachineId machine = 0; machine < kMachineCount; ++machine)

@@ -187,12 +187,11 @@ bool RunIsolatedCopy(const StateDirectory& state_directory, const StateDirectory
 // Calls `action` with a reader of an isolated copy. The other parameters and the result are those
 // of RunIsolatedCopy.
 bool ReadIsolatedCopy(const StateDirectory& state_directory, const ClusterConfig& config,
-                      int member, const fs::path& executable, bool commits_tail,
-                      const std::function<void(const HistoryReader&)>& action) {
+                      int member, const fs::path& executable, const fs::path& pid_path,
+                      bool commits_tail, const std::function<void(const HistoryReader&)>& action) {
   const StateDirectory scratch(GetScratchPath(state_directory, member));
-  // The caller may itself be the process of the member's pid file.
   return RunIsolatedCopy(
-      state_directory, scratch, member, executable, scratch.GetEtcdPidPath(member), commits_tail,
+      state_directory, scratch, member, executable, pid_path, commits_tail,
       [&](BlockingEtcdClient& etcd) {
         action(HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
       });
@@ -201,10 +200,10 @@ bool ReadIsolatedCopy(const StateDirectory& state_directory, const ClusterConfig
 // Returns the latest outcomes of the member's whole log, or none if it ends at its commit index.
 std::vector<Outcome> ReadLastOutcomes(const StateDirectory& state_directory,
                                       const ClusterConfig& config, int member,
-                                      const fs::path& executable) {
+                                      const fs::path& executable, const fs::path& pid_path) {
   std::vector<Outcome> outcomes;
   if (ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).IsEmpty()) return outcomes;
-  ReadIsolatedCopy(state_directory, config, member, executable, /*commits_tail=*/true,
+  ReadIsolatedCopy(state_directory, config, member, executable, pid_path, /*commits_tail=*/true,
                    [&](const HistoryReader& copy) {
                      const std::deque<Outcome>& recent = copy.GetReplica().GetRecentOutcomes();
                      outcomes.assign(recent.begin(), recent.end());
@@ -266,16 +265,20 @@ std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const Clus
                                const HistoryReader& current) {
   std::uint64_t imported_count = 0;
   LogHead head;
+  // The caller may itself be the process of the member's pid file.
+  const fs::path pid_path =
+      StateDirectory(GetScratchPath(state_directory, member)).GetEtcdPidPath(member);
   // If the member's log has its removal, the quorum that has removed it has all its outcomes.
-  const bool has_run = ReadIsolatedCopy(state_directory, config, member, executable,
+  const bool has_run = ReadIsolatedCopy(state_directory, config, member, executable, pid_path,
                                         /*commits_tail=*/false, [&](const HistoryReader& old) {
                                           imported_count = ImportSkippedOutcomes({}, old, current);
                                           head = old.GetHead();
                                         });
   if (has_run && head.cluster_id == current.GetHead().cluster_id) {
-    imported_count += ImportTail(state_directory, member,
-                                 ReadLastOutcomes(state_directory, config, member, executable),
-                                 head.cursor.decided_step_count, current);
+    imported_count +=
+        ImportTail(state_directory, member,
+                   ReadLastOutcomes(state_directory, config, member, executable, pid_path),
+                   head.cursor.decided_step_count, current);
   }
   fs::remove_all(GetScratchPath(state_directory, member));
   return imported_count;
@@ -296,7 +299,8 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   const StateDirectory scratch(GetScratchPath(state_directory, member));
   std::vector<Outcome> last_outcomes;
   try {
-    last_outcomes = ReadLastOutcomes(state_directory, config, member, executable);
+    last_outcomes = ReadLastOutcomes(state_directory, config, member, executable,
+                                     state_directory.GetEtcdPidPath(member));
   } catch (const Error& error) {
     // They only confirm those of another member, and the recovery is the last resort.
     AppendToClusterLog(
