@@ -11,6 +11,10 @@ namespace {
 
 // A finished call waits this long for an evicted host or rack, which may only have stalled.
 constexpr Duration kFailureDomainTimeout = std::chrono::seconds(10);
+// The inquiries about slow calls wait for this many times the time in which answers have arrived.
+constexpr int kSlowInquiryPeriodRatio = 5;
+// A longer gap before an answer is a pause or a long path, and no time on a link.
+constexpr Duration kMaxAnswerTime = std::chrono::milliseconds(200);
 
 // True if an active client has no rank in the job's next call, since its ranks have returned one by
 // one, for later calls. The job must not start without it, or it would miss the restart.
@@ -123,20 +127,44 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const InquiryRequest& 
   if (call == nullptr) return;
   call->first_submission_time = std::min(
       call->first_submission_time, now_ - std::chrono::milliseconds(request.age_milliseconds));
-  if (request.reason == InquiryReason::kSlow) {
-    if (now_ < call->next_slow_inquiry_time) return;
-    call->next_slow_inquiry_time = now_ + kSlowCallInterval / 2;
-  }
-  if (!call->inquiry || request.reason > call->inquiry->reason) {
-    call->inquiry = {request.reason};
-    outbox_.to_members.emplace_back(Inquiry{request.call, request.version});
-  }
+  const Duration timeout = std::chrono::microseconds(request.wait_microseconds);
+  if (request.reason != InquiryReason::kSlow)
+    return StartInquiry(request.call, request.version, *call, request.reason, timeout);
+  call->slow_inquiry_timeout = timeout;
+  call->slow_report_end =
+      std::max(call->slow_report_end,
+               now_ + GetSlowReportInterval(std::chrono::milliseconds(request.age_milliseconds)));
+  call->next_slow_inquiry_time = std::max(now_, call->slow_inquiry_time + kSlowCallInterval);
+}
 
-  call->inquiry->deadline = std::min(call->inquiry->deadline,
-                                     now_ + std::chrono::microseconds(request.wait_microseconds));
+void CallCoordinator::StartInquiry(const CallId& id, std::uint32_t version, PendingCall& call,
+                                   InquiryReason reason, Duration timeout) {
+  if (!call.inquiry || reason > call.inquiry->reason) {
+    call.inquiry = {reason};
+    outbox_.to_members.emplace_back(Inquiry{id, version});
+    inquiry_activity_time_ = now_;
+  }
+  call.inquiry->deadline = std::min(call.inquiry->deadline, now_ + timeout);
+}
+
+void CallCoordinator::PollSlowInquiry(const Job& job, PendingCall& call) {
+  if (call.next_slow_inquiry_time == kNever) return;
+  const Time start_time = std::max(call.next_slow_inquiry_time, slow_inquiry_resume_time_);
+  if (now_ < start_time) return ScheduleJob(job.id, start_time);
+  call.slow_inquiry_time = now_;
+  const Time next_time = now_ + kSlowCallInterval;
+  call.next_slow_inquiry_time = next_time < call.slow_report_end ? next_time : kNever;
+  StartInquiry({job.id, job.next_index}, job.version, call, InquiryReason::kSlow,
+               call.slow_inquiry_timeout);
+  ScheduleJob(job.id, call.inquiry.value().deadline);
 }
 
 void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progress) {
+  // Answers take their time on the slowest link, however many calls and machines there are.
+  const Duration answer_time =
+      std::min(now_ - std::exchange(inquiry_activity_time_, now_), kMaxAnswerTime);
+  slow_inquiry_resume_time_ = std::max(slow_inquiry_resume_time_, now_ - answer_time) +
+                              kSlowInquiryPeriodRatio * answer_time;
   PendingCall* call = FindCall(progress.call, progress.version);
   if (call == nullptr) return;
   call->latest_answers[sender] = progress;
@@ -195,6 +223,7 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
   }
   if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
   if (call.inquiry && ProposeInquiryResult(job, call)) return true;
+  if (!call.inquiry) PollSlowInquiry(job, call);
   return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
 }
 

@@ -53,7 +53,10 @@ class CallCoordinator {
     std::optional<PendingInquiry> inquiry;
     std::map<MachineId, CallProgress> latest_answers;  // To any inquiry, also late ones.
     Time first_submission_time = kNever;               // Known once the call is slow.
-    Time next_slow_inquiry_time{};
+    Time slow_inquiry_time = Time::min();              // Of the latest one.
+    Time next_slow_inquiry_time = kNever;
+    Time slow_report_end{};  // By which a rank reports the call again, if it is still slow.
+    Duration slow_inquiry_timeout{};
     std::string awaited;
     MachineSet late_workers;
   };
@@ -92,6 +95,10 @@ class CallCoordinator {
   // Returns when a finished call was submitted whose outcome is not recorded yet, or kNever.
   [[nodiscard]] Time FindUnrecordedSubmission(const CallId& call) const;
   void ScheduleJob(JobId job, Time time);
+  void StartInquiry(const CallId& id, std::uint32_t version, PendingCall& call,
+                    InquiryReason reason, Duration timeout);
+  // Starts or schedules the next inquiry about a slow call that has none.
+  void PollSlowInquiry(const Job& job, PendingCall& call);
 
   const ClusterConfig& config_;
   LogProposal& proposal_;
@@ -101,6 +108,8 @@ class CallCoordinator {
   Time commit_start_time_ = kNever;  // While a transaction with a commit is in flight.
   Duration commit_duration_{};       // Of the latest one.
   std::vector<std::pair<CallId, Time>> committing_calls_;  // Its calls, with their submissions.
+  Time inquiry_activity_time_{};  // Of the latest inquiry or answer, of any call.
+  Time slow_inquiry_resume_time_{};
   std::set<JobId> changed_jobs_;
   std::map<JobId, Time> deadlines_;
 };

@@ -244,7 +244,9 @@ void CallTracker::Poll() {
     const InquiryReason expiry = is_joiner ? InquiryReason::kJoinExpired : InquiryReason::kExpired;
     const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
     call.sent.has_inquiry_request = is_expired;
-    call.slow_time = now_ + kSlowCallInterval;
+    call.slow_time =
+        now_ + (job_calls.calls.empty() ? kSlowCallInterval
+                                        : GetSlowReportInterval(now_ - call.submission_time));
     outbox_.to_root.emplace_back(InquiryRequest{
         {id, jobs_.FindJob(id)->next_index},
         jobs_.FindJob(id)->version,
@@ -309,6 +311,7 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     job_calls.skipped_call.reset();
     for (auto& [index, call] : job_calls.calls) {
       call.sent = {};
+      call.slow_time = std::min(call.slow_time, now_ + kSlowCallInterval);
       call.allows_delay = false;
     }
   }

@@ -101,8 +101,13 @@ inline constexpr Duration kInquiryTimeout = std::chrono::seconds(1);
 // The same as kInquiryTimeout, for a call that may be on no machine. A live client may be about to
 // submit it, for example from behind its window.
 inline constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
-// A node reports a job's next call as slow at multiples of this age.
+// The least time between two inquiries about a slow call.
 inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
+// The time until a node reports a call of this `age` as slow again. All ranks do so with priority
+// over the call's tokens, so a fixed interval would starve a slow link.
+[[nodiscard]] constexpr Duration GetSlowReportInterval(Duration age) {
+  return std::max(age, kSlowCallInterval);
+}
 // The age at which it first does so. Distant machines may answer only that inquiry in time.
 [[nodiscard]] constexpr Duration GetSlowCallAge(Duration timeout) {
   return std::clamp(timeout / 2, kInquiryTimeout, kSlowCallInterval);

@@ -231,7 +231,7 @@ void NonDurableCalls::StartCall(const Job& job, const CallId& id, OpenCall& call
 }
 
 void NonDurableCalls::StartInquiry(const CallId& id, OpenCall& call, bool is_expired) {
-  call.slow_time = is_expired ? kNever : now_ + kSlowCallInterval;
+  call.slow_time = is_expired ? kNever : now_ + GetSlowReportInterval(now_ - call.submission_time);
   if (is_expired) call.deadline = kNever;
   call.inquiry = {is_expired, now_ + call.inquiry_timeout};
   exchange_.RequestWait(id, [this, request = HostInquiry{id, is_expired}](CallWait wait) {

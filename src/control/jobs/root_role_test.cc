@@ -340,6 +340,39 @@ TEST_F(RootRoleTest, NamesTheLateWorkerAndNotTheRanksThatWaitForIt) {
             "timeout: the workers of ranks [3] have not replied");
 }
 
+class SlowInquiryTest : public RootRoleTest {
+ protected:
+  // Returns the number of inquiries in a minute after a rank has reported a call of that age.
+  int CountInquiries(Duration answer_time) {
+    const JobId job = StartJob();
+    const std::uint32_t version = GetJob(job).version;
+    outbox_ = {};
+    root_->HandleMessage(0, InquiryRequest{{job, 1}, version, InquiryReason::kSlow, 1000, 60'000});
+    int inquiry_count = 0;
+    for (const Time end_time = now_ + std::chrono::minutes(1); now_ < end_time;) {
+      now_ += std::chrono::milliseconds(10);
+      EXPECT_TRUE(RecordEntries().empty());
+      if (std::exchange(outbox_.to_members, {}).empty()) continue;
+      ++inquiry_count;
+      for (int count = 0; count < kAnswerCount; ++count) {
+        now_ += answer_time / kAnswerCount;
+        root_->HandleMessage(count % kMachineCount, CallProgress{{job, 1}, version});
+      }
+    }
+    return inquiry_count;
+  }
+
+  static constexpr int kAnswerCount = 100;
+};
+
+TEST_F(SlowInquiryTest, RootRepeatsThemUntilTheNextReportIsDue) {
+  EXPECT_EQ(CountInquiries(std::chrono::milliseconds(10)), 20);
+}
+
+TEST_F(SlowInquiryTest, AnswersTakeAFifthOfASlowLinksTime) {
+  EXPECT_EQ(CountInquiries(std::chrono::seconds(2)), 6);
+}
+
 TEST_F(RootRoleTest, KeepsTheCodeOfAJoinOrOwnerChangeUntilTheJobResumes) {
   const JobId job = StartJob();
   for (const FailureCode code : {FailureCode::kOwnerChange, FailureCode::kJoin}) {
