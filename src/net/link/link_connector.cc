@@ -120,13 +120,7 @@ Time LinkConnector::GetNextDeadline(const Demands& demands) const {
 std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& poll_set,
                                                                  const Demands& demands, Time now) {
   for (Port port = 0; port < kPortCount; ++port) {
-    if (!NeedsDial(port, demands) || now < dialers_[port].retry_time) continue;
-    try {
-      Dial(port, now);
-    } catch (const Error& error) {
-      LogFailure(error, now);
-      FailDial(port, now);
-    }
+    if (NeedsDial(port, demands) && now >= dialers_[port].retry_time) Dial(port, now);
   }
   const auto fail_attempt = [this](Attempt& attempt) {
     attempt.has_ended = true;
@@ -148,6 +142,7 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     if (attempt.dialed_port)
       ScheduleRedial(*attempt.dialed_port, /*has_succeeded=*/true, attempt.start_time);
   }
+  RedialLateMembers(now);
   for (Attempt& attempt : attempts_) {
     if (!attempt.has_ended && now >= attempt.GetDeadline()) fail_attempt(attempt);
   }
@@ -177,16 +172,42 @@ void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> 
 }
 
 void LinkConnector::Dial(Port port, Time now) {
-  const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
   dialers_[port].is_active = true;
-  for (BundleMember member{DrawRandomBits()}; member.index <= config_.GetPlaneCount();
-       ++member.index) {
+  for (BundleMember member{DrawRandomBits()};
+       dialers_[port].is_active && member.index <= config_.GetPlaneCount(); ++member.index) {
+    DialMember(port, member, now);
+  }
+}
+
+void LinkConnector::DialMember(Port port, BundleMember member, Time now) {
+  const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
+  try {
     FileDescriptor descriptor =
         addresses.uses_tcp
             ? ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "")
             : ConnectToLocalNode(addresses.remote, config_);
-    if (!descriptor.IsOpen()) return FailDial(port, now);
-    StartAttempt(std::move(descriptor), port, member, now);
+    if (descriptor.IsOpen()) return StartAttempt(std::move(descriptor), port, member, now);
+  } catch (const Error& error) {
+    LogFailure(error, now);
+  }
+  FailDial(port, now);
+}
+
+// Under packet loss, a large bundle hardly ever connects all at once. The handshake timeout of its
+// first connection still bounds the whole.
+void LinkConnector::RedialLateMembers(Time now) {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.has_ended || !attempt.dialed_port || !attempt.socket.HasOutput() ||
+        now < attempt.GetDeadline()) {
+      continue;
+    }
+    const auto is_connected_member = [&](const Attempt& other) {
+      return !other.has_ended && other.dialed_port == attempt.dialed_port &&
+             !other.socket.HasOutput();
+    };
+    if (std::ranges::none_of(attempts_, is_connected_member)) continue;
+    attempt.has_ended = true;
+    DialMember(*attempt.dialed_port, attempt.handshake.GetBundleMember(), now);
   }
 }
 

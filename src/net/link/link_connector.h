@@ -81,6 +81,9 @@ class LinkConnector {
   void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, BundleMember member,
                     Time now);
   void Dial(Port port, Time now);
+  void DialMember(Port port, BundleMember member, Time now);
+  // Replaces the connections that are not established in time, if others of their bundle are.
+  void RedialLateMembers(Time now);
   void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);

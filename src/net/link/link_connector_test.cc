@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <deque>
@@ -120,6 +121,28 @@ TEST_F(LinkConnectorTest, PairsTheConnectionsOfEachPlane) {
     });
     EXPECT_EQ(received, Bytes{index});
   }
+}
+
+// The listener's queue holds one connection, so the kernel drops the SYNs of the others.
+TEST_F(LinkConnectorTest, LateConnectionsOfABundleAreDialedAgainBesideTheOthers) {
+  ClusterConfig config = config_;
+  config.data_thread_count = 3;
+  Deployment deployment = deployments_[0];
+  deployment.base_port += 100;
+  const FileDescriptor listener = ListenOnTcpSocket(deployment.GetNodeAddress(config, 1));
+  ASSERT_EQ(listen(listener.Get(), 0), 0);
+  LinkConnector dialer(config, deployment, MakeKeys, 0);
+  const auto dial_and_accept = [&](Time now) {
+    std::ignore = dialer.HandleEvents(poll_set_, demands_, now);
+    pollfd entry{listener.Get(), POLLIN};
+    EXPECT_TRUE(PollDescriptors({&entry, 1}, ReadClock() + 30s));
+    std::ignore = dialer.HandleEvents(poll_set_, demands_, now);
+    return AcceptConnection(listener);
+  };
+  const FileDescriptor first_connection = dial_and_accept(1s);
+  EXPECT_TRUE(dial_and_accept(1400ms).IsOpen());
+  pollfd entry{first_connection.Get(), POLLRDHUP};
+  EXPECT_EQ(poll(&entry, 1, 0), 0) << "the dialer has closed the first connection";
 }
 
 // Linux records the effective user of the thread that calls listen or connect.
