@@ -2,11 +2,13 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/ip.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 
@@ -15,8 +17,6 @@
 namespace hulmesh {
 namespace {
 
-// Bytes in the kernel cannot be overtaken by control frames or detoured, so few may wait there.
-constexpr int kMaxUnsentBytes = 128 << 10;
 // TCP_RTO_MAX_MS of Linux 6.15, and its least value. Every step waits for a connection whose
 // retransmission timeout doubles, by default up to 120 s.
 constexpr int kTcpRtoMaxOption = 44;
@@ -61,7 +61,7 @@ FileDescriptor CreateTcpSocket(std::string_view ip) {
   SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
   // Reno is the one algorithm that every user may select, and it needs no timers for pacing.
   RequestCongestionControl(result, "reno");
-  LimitUnsentBytes(result, kMaxUnsentBytes);
+  LimitUnsentBytes(result, kDefaultUnsentBytes);
   // These options affect only speed, and sandboxes and older kernels refuse them.
   setsockopt(result.Get(), IPPROTO_TCP, kTcpRtoMaxOption, &kMaxRetransmissionMilliseconds,
              sizeof(int));
@@ -208,7 +208,19 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
           .segment_bytes = info.tcpi_snd_mss,
           .packet_count = info.tcpi_segs_out,
-          .busy_time = std::chrono::microseconds(info.tcpi_busy_time)};
+          .busy_time = std::chrono::microseconds(info.tcpi_busy_time),
+          .received_bytes = info.tcpi_bytes_received,
+          .retransmitted_bytes = info.tcpi_bytes_retrans,
+          .silence_time = std::chrono::milliseconds(
+              std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv))};
+}
+
+bool HasQueuedPackets(const FileDescriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  // Sandboxes refuse it.
+  getsockopt(socket.Get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_WMEM_ALLOC] > 0;
 }
 
 }  // namespace hulmesh

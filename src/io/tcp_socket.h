@@ -38,6 +38,8 @@ enum class AddressCheck : std::uint8_t { kRequired, kNone };
 [[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address,
                                                 const std::string& source_ip = "");
 
+// Bytes in the kernel cannot be overtaken by control frames or detoured, so few may wait there.
+inline constexpr int kDefaultUnsentBytes = 128 << 10;
 // The socket accepts no more output while about `byte_count` bytes are unsent.
 void LimitUnsentBytes(const FileDescriptor& socket, int byte_count);
 
@@ -74,8 +76,14 @@ struct TcpCounters {
   std::uint64_t segment_bytes = 0;
   std::uint32_t packet_count = 0;  // Sent ones, acknowledgements included. It wraps around.
   Duration busy_time{};            // With bytes to deliver. It includes `receiver_limited_time`.
+  std::uint64_t received_bytes = 0;
+  std::uint64_t retransmitted_bytes = 0;
+  // Since the latest packet from the peer, in the kernel's ticks. Not cumulative.
+  Duration silence_time{};
 };
 
 [[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);
+// True if packets of `socket` wait in a queue of this host's interface.
+[[nodiscard]] bool HasQueuedPackets(const FileDescriptor& socket);
 
 }  // namespace hulmesh

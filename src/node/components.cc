@@ -18,6 +18,10 @@ void UpdateRoutedPlacement(NodeComponents& node) {
   }
 }
 
+void RecordStepDuration(NodeComponents& node, const StepTiming& timing) {
+  if (timing.total > 0) node.state.step_duration = std::chrono::microseconds(timing.total);
+}
+
 void RecordDemand(NodeComponents& node, const Outcome& outcome) {
   node.demand_recorder.HandleOutcome(outcome);
   node.rebalancer.HandleOutcome(outcome);
@@ -27,6 +31,7 @@ void RecordDemand(NodeComponents& node, const Outcome& outcome) {
 // To the placement's components, each layer of `summary` is one step of no job.
 void HandleStepSummary(NodeComponents& node, const StepSummary& summary) {
   node.state.non_durable_step_count += summary.step_count;
+  RecordStepDuration(node, summary.slowest);
   node.exchange.HandleStepSummary(summary);
   if (summary.has_model_mismatch)
     RecordDemand(node, {.failure = Failure{FailureCode::kModelMismatch}});
@@ -126,33 +131,36 @@ void ControlAdapter::HandleEpochEnd() {
 void ControlAdapter::HandleEpochBegin() {
   const ClusterState& state = node_.state;
   const TreePosition position{state.parent_port, state.child_ports};
+  const NetworkView view = MakeRoutingView(state);
   if (node_.shards.HasPlanes()) {
     node_.shards.BroadcastInput(
-        plane_input::BeginEpoch{state.record, state.is_member, state.view, position});
+        plane_input::BeginEpoch{state.record, state.is_member, view, position});
   }
   node_.demand_collector.HandleEpochBegin();
   node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
   if (node_.transport.GetAdmissionEpoch() == state.record.epoch)
     node_.exchange.SetAdmissionPosition(state.record.base.position + 1);
-  node_.router->BeginEpoch(state.view, position);
+  node_.router->BeginEpoch(view, position);
   node_.exchange.SetHosts(MakeHostSnapshot(state));
   node_.exchange.SetLinks(MakeLinkSnapshot(state));
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
-  node_.store->AvoidHolders(FindDelayedMachines(state));
+  node_.store->AvoidHolders(FindDelayedMachines(state), ListSuspectedLinks(state));
 }
 
 void ControlAdapter::HandleViewChanged() {
   const ClusterState& state = node_.state;
-  node_.router->SetView(state.view);
-  if (node_.shards.HasPlanes()) node_.shards.BroadcastInput(plane_input::SetView{state.view});
+  const NetworkView view = MakeRoutingView(state);
+  node_.router->SetView(view);
+  if (node_.shards.HasPlanes()) node_.shards.BroadcastInput(plane_input::SetView{view});
   node_.exchange.SetHosts(MakeHostSnapshot(state));
   node_.exchange.SetLinks(MakeLinkSnapshot(state));
-  node_.store->AvoidHolders(FindDelayedMachines(state));
+  node_.store->AvoidHolders(FindDelayedMachines(state), ListSuspectedLinks(state));
 }
 
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {
+  RecordStepDuration(node_, outcome.timing);
   node_.store->HandleOutcome(outcome);
   node_.exchange.HandleOutcome(outcome);
   node_.jobs.HandleOutcome(outcome);

@@ -105,6 +105,12 @@ void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters)
   UpdateLinkCapacity(port);
 }
 
+void Node::HandleUnlimitedLinkEstimate(Port port, float fraction,
+                                       std::optional<double> backlog_rate) {
+  if (parts_->monitor.RecordUnlimitedLinkEstimate(port, fraction, backlog_rate, parts_->now))
+    poll_time_ = control_deadline_ = parts_->now;
+}
+
 void Node::UpdateLinkCapacity(Port port) {
   LinkMonitor& monitor = parts_->monitor;
   const float capacity = monitor.GetCapacity(port);

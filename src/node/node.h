@@ -146,6 +146,8 @@ class Node final : public LinkEndpoint {
   void SendPadding(Port port, std::size_t size) override;
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters) override;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const override;
+  // As in LinkMonitor::RecordUnlimitedLinkEstimate.
+  void HandleUnlimitedLinkEstimate(Port port, float fraction, std::optional<double> backlog_rate);
 
   // Any call may add input for the planes.
   [[nodiscard]] std::vector<PlaneInput> TakePlaneInput(int shard_index);

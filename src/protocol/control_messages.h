@@ -64,7 +64,8 @@ struct LinkState {
   std::uint8_t held_down_ports = 0;      // Bit p: its cable keeps failing; see LinkDamper.
   std::uint8_t probation_ports = 0;      // Bit p: its connections keep ending; see LinkDamper.
   std::uint8_t unresponsive_ports = 0;   // Bit p: its LinkProbe is overdue. It only steers traffic.
-  std::uint8_t slow_backlog_ports = 0;   // Bit p: it has a backlog that drains, but slowly.
+  std::uint8_t delayed_ports = 0;  // Bit p: its detours or its tunnel cross an unresponsive link.
+  std::uint8_t slow_backlog_ports = 0;  // Bit p: it has a backlog that drains, but slowly.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
@@ -74,6 +75,8 @@ struct LinkState {
   // The experts for which the worker keeps raising, if it is not failing as a whole. They still get
   // tokens, but this machine counts as no host of them.
   std::vector<LayerExpert> failing_experts;
+  // Empty, or for each port the bytes per second of its unlimited link's recent backlogs, or 0.
+  std::vector<float> backlog_rates;
   HostAddress host;
   std::vector<HostAddress> fenced_hosts;  // Those that etcd has rejected in any machine's epoch.
   // LinkStateDatabase relies on the order of the first four.
@@ -82,7 +85,7 @@ struct LinkState {
                  has_full_disk, has_stalled_disk, silent_ports, suspected_ports, held_down_ports,
                  probation_ports, unresponsive_ports, slow_backlog_ports, capacities,
                  forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
-                 has_probation_worker, failing_experts)
+                 has_probation_worker, failing_experts, delayed_ports, backlog_rates)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

@@ -1,6 +1,7 @@
-"""Expected failures on slow, lossy or miswired links, each in namespaces of its own.
+"""Scenarios on slow, lossy or miswired links, each in namespaces of its own.
 
-Those with run=False take up to minutes and depend on the host's speed. --runxfail runs them.
+Expected failures with run=False take up to minutes and depend on the host's speed.
+--runxfail runs them.
 """
 
 import json
@@ -42,15 +43,9 @@ def run_scenario(hulmesh_path):
     return run_function
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW411", run=False)
 def test_traffic_leaves_a_slow_link_without_a_link_rate(run_scenario):
     # The link has 9% of the machine's capacity.
     assert run_scenario(scenarios.measure_share_of_slow_link_without_rate) <= 0.25
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW412", run=False)
-def test_traffic_leaves_a_slow_tcp_link_within_two_short_steps(run_scenario):
-    assert set(run_scenario(scenarios.list_short_steps_on_slow_link)) <= {0, 1}
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW417")
@@ -63,16 +58,6 @@ def test_first_start_accepts_an_ipv6_cable_without_a_carrier(run_scenario):
 def test_first_start_names_swapped_ipv6_cables(run_scenario):
     messages = run_scenario(scenarios.start_hosts_with_swapped_ipv6_cables, timeout=60)
     assert "but should lead to" in messages, messages
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW421", run=False)
-def test_probes_of_lossy_links_with_a_high_rate_fail_no_step(run_scenario):
-    assert run_scenario(scenarios.run_steps_on_lossy_fast_links) is None
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW422", run=False)
-def test_machine_with_32_data_threads_rejoins_under_packet_loss(run_scenario):
-    assert run_scenario(scenarios.restart_machine_with_many_threads_under_loss) == [3, []]
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="OP428", run=False)

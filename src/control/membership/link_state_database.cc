@@ -1,6 +1,7 @@
 #include "control/membership/link_state_database.h"
 
 #include <bit>
+#include <bitset>
 #include <utility>
 
 #include "base/hash.h"
@@ -23,9 +24,10 @@ LinkState SelectLinkFields(LinkState state) {
   state.has_awaited_worker = state.has_probation_worker = false;
   state.failing_experts.clear();
   state.has_failing_experts = state.has_full_disk = state.has_stalled_disk = false;
-  state.unresponsive_ports = state.slow_backlog_ports = 0;
+  state.unresponsive_ports = state.delayed_ports = state.slow_backlog_ports = 0;
   state.compute_load = {};
   state.loss_epochs.clear();
+  state.backlog_rates.clear();
   return state;
 }
 
@@ -296,6 +298,18 @@ std::vector<LinkLoss> LinkStateDatabase::ListLosses() const {
       losses.insert(losses.end(), unreported_losses.begin(), unreported_losses.end());
   std::ranges::inplace_merge(losses, middle, {}, &LinkLoss::link);
   return losses;
+}
+
+std::vector<LinkId> LinkStateDatabase::ListDelayedLinks(const EpochRecord& record) const {
+  std::vector<LinkId> links;
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    const std::bitset<kPortCount> ports(GetDetails(machine).delayed_ports);
+    for (Port port = 0; ports.any() && port < kPortCount; ++port) {
+      if (ports[port] && record.IsLive(MakeLinkId(machine, port)))
+        links.push_back(MakeLinkId(machine, port));
+    }
+  }
+  return links;
 }
 
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {

@@ -74,6 +74,13 @@ class LinkStateDatabase {
   [[nodiscard]] bool HasSlowBacklog(LinkId link) const {
     return ((GetDetails(GetSender(link)).slow_backlog_ports >> GetPort(link)) & 1U) != 0;
   }
+  // Returns the live links of `record` that are in LinkState::delayed_ports, ascending.
+  [[nodiscard]] std::vector<LinkId> ListDelayedLinks(const EpochRecord& record) const;
+  // Returns 0 if `link` has reported none.
+  [[nodiscard]] float GetBacklogRate(LinkId link) const {
+    const std::vector<float>& rates = GetDetails(GetSender(link)).backlog_rates;
+    return GetPort(link) < rates.size() ? rates[GetPort(link)] : 0;
+  }
   [[nodiscard]] float GetCapacity(LinkId link) const;
   // Returns whether either end holds `link` down. The topology must have that link.
   [[nodiscard]] bool IsHeldDown(LinkId link) const {

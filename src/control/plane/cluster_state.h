@@ -14,7 +14,7 @@
 namespace hulmesh {
 
 // What one machine knows about the cluster. Only its ControlPlane changes it, apart from
-// `non_durable_step_count`.
+// `non_durable_step_count` and `step_duration`.
 struct ClusterState {
   static constexpr Duration kMaxPollInterval = std::chrono::milliseconds(300);
 
@@ -74,6 +74,7 @@ struct ClusterState {
   LinkStateDatabase link_states;
   Registry registry;
   std::uint64_t non_durable_step_count = 0;  // Of the summaries that this process has got.
+  Duration step_duration = Duration::max();  // Of the latest step, from its first submission.
   // Advisory: the members whose link states name no available worker.
   MachineSet absent_workers;
   MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
@@ -83,6 +84,7 @@ struct ClusterState {
   ReplicaSet failing_replicas;              // See LinkState::failing_experts.
   SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
   SharedVector<LinkLoss> link_losses;
+  std::vector<LinkId> delayed_links;  // Ascending; see LinkState::delayed_ports.
 
   // The latest epoch, and this machine's position in its spanning tree.
   ClusterId cluster_id = 0;

@@ -271,6 +271,7 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
   state_.failing_replicas = state_.link_states.FindFailingReplicas(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.link_losses = state_.link_states.ListLosses();
+  state_.delayed_links = state_.link_states.ListDelayedLinks(record);
   state_.is_member = IsAdmitted(state_, record);
   state_.parent_port.reset();
   state_.child_ports.clear();
@@ -297,10 +298,12 @@ void ControlPlane::UpdateView() {
   state_.failing_replicas = state_.link_states.FindFailingReplicas(view.members);
   SharedVector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   SharedVector<LinkLoss> link_losses = state_.link_states.ListLosses();
+  std::vector<LinkId> delayed_links = state_.link_states.ListDelayedLinks(state_.record);
+  const bool has_same_suspects = view.unresponsive_links == state_.view.unresponsive_links &&
+                                 delayed_links == state_.delayed_links;
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
-  if (has_same_capacities && view.unresponsive_links == state_.view.unresponsive_links &&
-      absent_workers == state_.absent_workers && busy_workers == state_.busy_workers &&
-      unresponsive_workers == state_.unresponsive_workers &&
+  if (has_same_capacities && has_same_suspects && absent_workers == state_.absent_workers &&
+      busy_workers == state_.busy_workers && unresponsive_workers == state_.unresponsive_workers &&
       failing_hosts == state_.failing_hosts && compute_loads == state_.compute_loads &&
       link_losses == state_.link_losses) {
     return;
@@ -308,8 +311,8 @@ void ControlPlane::UpdateView() {
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
   // The machines of one worker change together, and should share an event.
   worker_event_time_ = std::min(worker_event_time_, now_ + kLinkStateDelay);
-  const bool has_same_suspects = view.unresponsive_links == state_.view.unresponsive_links;
   state_.view = std::move(view);
+  state_.delayed_links = std::move(delayed_links);
   state_.absent_workers = std::move(absent_workers);
   state_.busy_workers = std::move(busy_workers);
   state_.unresponsive_workers = std::move(unresponsive_workers);
@@ -320,6 +323,7 @@ void ControlPlane::UpdateView() {
     transport_.SetView(state_.view);
     flooder_.HandleViewChanged();
   }
+  if (!has_same_capacities || !has_same_suspects) flooder_.UpdateDelayedPorts();
   if (!has_same_suspects) {
     UpdateCommitTree(state_);
     follower_.UpdateSubscription();

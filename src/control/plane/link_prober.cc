@@ -48,20 +48,30 @@ void LinkProber::Poll(bool is_waiting, std::uint64_t call_event_count) {
   RecordOutcomes();
   // A pipelined job goes on without outcomes, while its commits are delayed.
   if (std::exchange(call_event_count_, call_event_count) != call_event_count) progress_time_ = now_;
-  if (!is_waiting || !state_.is_member) {
-    idle_time_ = now_;
-    return;
-  }
+  RecordAwaitedLinks();
+  if (!is_waiting || !state_.is_member) idle_time_ = now_;
   // The neighbors may have shared this machine's pause.
   if (lateness > GetTimeout({})) resumption_time_ = now_;
   for (Port port = 0; port < kPortCount; ++port) {
-    Time link_deadline = GetLinkDeadline(port);
+    const bool is_awaited = state_.is_member && (is_waiting || links_[port].await_time != kNever);
+    Time link_deadline = is_awaited ? GetLinkDeadline(port) : kNever;
     if (now_ >= link_deadline) {
       links_[port].is_unresponsive = links_[port].probe_time != kNever;
       if (!links_[port].is_unresponsive) SendProbe(port);
       link_deadline = GetLinkDeadline(port);
     }
     deadline_ = std::min(deadline_, link_deadline);
+    monitor_.SetReplyDeadline(port, links_[port].probe_time != kNever ? link_deadline : kNever);
+  }
+}
+
+// A relay or a holder may have no state for the step, and be the only machine that uses the link.
+void LinkProber::RecordAwaitedLinks() {
+  const std::bitset<kPortCount> ports = transport_.TakeAwaitedPorts();
+  for (Port port = 0; port < kPortCount; ++port) {
+    Time& time = links_[port].await_time;
+    if (monitor_.GetLastReceiveTime(port) > time) time = kNever;
+    if (ports[port]) time = std::min(time, now_);
   }
 }
 
@@ -69,9 +79,11 @@ void LinkProber::RecordOutcomes() {
   const std::uint64_t total_count = state_.GetEndedStepCount();
   const auto count =
       static_cast<std::int64_t>(total_count - std::exchange(decided_step_count_, total_count));
-  if (count > 0)
-    step_intervals_ = {step_intervals_[1], step_intervals_[2],
-                       (now_ - std::exchange(outcome_time_, now_)) / count};
+  if (count <= 0) return;
+  // The interval includes idle time, and the duration the overlap with other steps.
+  const Duration interval = (now_ - std::exchange(outcome_time_, now_)) / count;
+  step_intervals_ = {step_intervals_[1], step_intervals_[2],
+                     std::min(interval, state_.step_duration)};
 }
 
 void LinkProber::ChargeReports() {
@@ -123,12 +135,14 @@ Time LinkProber::GetLinkDeadline(Port port) const {
   const Duration timeout = GetTimeout(GetRoundTrip(port));
   const Time input_time = monitor_.GetLastReceiveTime(port);
   if (link.probe_time != kNever) {
-    const Time report_time = std::max({link.probe_time, input_time, resumption_time_}) + timeout;
+    const Time report_time =
+        std::max(std::max({link.probe_time, input_time, resumption_time_}) + timeout,
+                 monitor_.GetCpuWaitTime(port) + kMinTimeout / 2);
     return suspects_.Contains(GetNeighbor(port)) ? report_time
                                                  : std::max(report_time, next_report_time_);
   }
   // A silence of less than a step is normal, and a wait that is long anyway needs fewer probes.
-  const Time start_time = std::max(input_time, idle_time_);
+  const Time start_time = std::max(input_time, std::min(idle_time_, link.await_time));
   const Duration wait = start_time - std::max({idle_time_, outcome_time_, progress_time_});
   return start_time + std::max({kMinTimeout, timeout / 2, GetStepTime(), wait / 4});
 }

@@ -10,13 +10,13 @@
 namespace hulmesh {
 
 // Computes LinkState::unresponsive_ports. While this machine waits for a step, it probes its silent
-// links, and reports those whose reply is overdue. A false report costs only a detour and a flood,
+// links, and otherwise those that have taken a token or a routed record. It reports those whose
+// reply is overdue. A false report costs only a detour and a flood,
 // so the timeout is far below that of the LinkMonitor. See journal/hedging.md.
 class LinkProber {
  public:
   // The references must outlive the prober. `now` is the node's clock.
-  LinkProber(const ClusterState& state, Transport& transport, const LinkMonitor& monitor,
-             const Time& now)
+  LinkProber(const ClusterState& state, Transport& transport, LinkMonitor& monitor, const Time& now)
       : state_(state), transport_(transport), monitor_(monitor), now_(now) {}
 
   void HandleLinkUp(Port port) { links_[port] = {}; }
@@ -31,6 +31,7 @@ class LinkProber {
  private:
   struct Link {
     Time probe_time = kNever;  // Of the unanswered probe.
+    Time await_time = kNever;  // Of the first awaited record since the link's latest input.
     bool is_unresponsive = false;
     std::array<Duration, 2> round_trips{};  // The latest ones.
   };
@@ -40,6 +41,7 @@ class LinkProber {
   void RecordDelay(Duration delay);
   void ChargeReports();
   void RecordOutcomes();
+  void RecordAwaitedLinks();
   [[nodiscard]] Duration GetStepTime() const;
   [[nodiscard]] Duration GetRoundTrip(Port port) const;
   [[nodiscard]] Duration GetTimeout(Duration round_trip) const;
@@ -48,7 +50,7 @@ class LinkProber {
 
   const ClusterState& state_;
   Transport& transport_;
-  const LinkMonitor& monitor_;
+  LinkMonitor& monitor_;
   const Time& now_;
   std::array<Link, kPortCount> links_;
   DecayingMaximum recent_delay_;  // Of a reply or of Poll.
@@ -58,8 +60,9 @@ class LinkProber {
   Time outcome_time_{};
   Time progress_time_{};  // Of the latest change of `call_event_count_`.
   std::uint64_t call_event_count_ = 0;
-  // Between the latest outcomes. The first steps of a cluster count as long, and the first two of a
-  // pipelined pass seem so: one follows the caller's pause, and the other's commit is delayed.
+  // Between the latest outcomes, without idle time. The first steps of a cluster count as long, and
+  // the first two of a pipelined pass seem so: one follows the caller's pause, and the other's
+  // commit is delayed.
   std::array<Duration, 3> step_intervals_{std::chrono::hours(1), std::chrono::hours(1),
                                           std::chrono::hours(1)};
   std::uint64_t decided_step_count_ = 0;

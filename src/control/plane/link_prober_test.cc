@@ -64,6 +64,27 @@ TEST_F(LinkProberTest, FirstTwoCommitsOfAPipelinedPassDoNotLengthenTheTimeout) {
   EXPECT_LT(MeasureReportDelay(), 30ms);
 }
 
+TEST_F(LinkProberTest, NeighborThatWaitsForACpuIsNotReported) {
+  RunSteps(1ms);
+  stalled_links.insert(kLink);
+  LinkMonitor& monitor = machines[0]->monitor;
+  for (const Time end_time = now + 200ms; now < end_time; RunFor(kTick)) {
+    if (now + kTick >= monitor.GetReplyDeadline(0)) monitor.RecordCpuWait(0, now + kTick);
+    ASSERT_FALSE(IsReported());
+  }
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
+TEST_F(LinkProberTest, RelayOfABackupProbesItsNextLinkWithoutAStep) {
+  RunSteps(1ms);
+  machines[0]->facts.has_step_in_flight = false;
+  stalled_links.insert(kLink);
+  RunFor(100ms);
+  EXPECT_FALSE(IsReported());
+  machines[3]->transport.SendBackup(1, 1, Bytes{0}, std::vector<Port>{0, 0});
+  EXPECT_LT(MeasureReportDelay(), 30ms);
+}
+
 TEST(SuspectsTest, TwoReportersBlockAllLinksOfAMachine) {
   const ClusterConfig config{.topology = MakeTorus({4, 4, 1}),
                              .placement = {std::vector<ExpertId>(16, 0)},

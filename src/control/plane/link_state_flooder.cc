@@ -1,5 +1,6 @@
 #include "control/plane/link_state_flooder.h"
 
+#include "control/plane/suspects.h"
 #include "control/plane/uplink_congestion.h"
 
 namespace hulmesh {
@@ -53,6 +54,14 @@ void LinkStateFlooder::HandleEpochBegin(const EpochRecord& previous_record) {
   for (Port port = 0; port < kPortCount; ++port) SendDifferences(port, {});
   damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine));
   losses_.HandleEpochBegin();
+  UpdateDelayedPorts();
+}
+
+void LinkStateFlooder::UpdateDelayedPorts() {
+  const std::bitset<kPortCount> ports = FindDelayedPorts(state_, transport_);
+  LinkState local = state_.link_states.GetState(state_.machine);
+  local.delayed_ports = static_cast<std::uint8_t>(ports.to_ulong());
+  if (state_.link_states.SetLocalState(local)) ScheduleFlood();
 }
 
 void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
@@ -86,10 +95,12 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .has_stalled_disk = facts.has_stalled_disk,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .unresponsive_ports = prober_.GetUnresponsivePorts(),
+                  .delayed_ports = state_.link_states.GetState(state_.machine).delayed_ports,
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),
                   .compute_load = facts.published_compute_load,
                   .loss_epochs = losses_.GetLossEpochs(),
-                  .failing_experts = facts.failing_experts};
+                  .failing_experts = facts.failing_experts,
+                  .backlog_rates = monitor_.ListBacklogRates(now_)};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = proven_ports_[port] ? monitor_.GetSession(port) : 0;
     local.capacities[port] = monitor_.GetCapacity(port);
@@ -144,6 +155,8 @@ void LinkStateFlooder::Flood() {
       FindCongestedPorts(state_.config, state_.link_states, state_.record, state_.machine);
   for (Port port = 0; port < kPortCount; ++port) {
     monitor_.SetCongested(port, congested_ports[port]);
+    monitor_.SetPeerRate(port, FindPeerRate(state_.config, state_.link_states, state_.record,
+                                            MakeLinkId(state_.machine, port)));
     if (monitor_.GetSession(port) == 0 || ports_without_digest_[port]) continue;
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(

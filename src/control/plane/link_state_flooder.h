@@ -32,6 +32,8 @@ class LinkStateFlooder {
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
   void HandleEpochBegin(const EpochRecord& previous_record);
   void HandleViewChanged() { losses_.RecordDetours(); }
+  // Call it after each change of the transport's view or of the unresponsive links.
+  void UpdateDelayedPorts();
   void HandleProbe(Port port, const LinkProbe& probe) { prober_.HandleProbe(port, probe); }
   // Throws CorruptData.
   void HandleLinkStates(Port port, ByteView encoded_states);

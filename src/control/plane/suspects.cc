@@ -27,9 +27,17 @@ MachineSet FindSuspects(const ClusterState& state) {
   return suspects;
 }
 
+// The result is ascending, without duplicates.
+std::vector<LinkId> AddReverseLinks(const Topology& topology, std::vector<LinkId> links) {
+  for (const LinkId link : std::vector(links)) links.push_back(topology.GetReverseLink(link));
+  std::ranges::sort(links);
+  links.erase(std::ranges::unique(links).begin(), links.end());
+  return links;
+}
+
 // Returns both directions of the unresponsive links, and of all links of a machine with several
 // reporters. Its other neighbors may have long timeouts, after recent delays. They are ascending.
-std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
+std::vector<LinkId> ListSilentLinks(const ClusterState& state) {
   const Topology& topology = state.config.topology;
   std::vector<LinkId> links = state.view.unresponsive_links;
   std::map<MachineId, std::set<MachineId>> reporters;
@@ -41,9 +49,40 @@ std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
         links.push_back(MakeLinkId(suspect, port));
     }
   }
-  for (const LinkId link : std::vector(links)) links.push_back(topology.GetReverseLink(link));
-  std::ranges::sort(links);
-  return links;
+  return AddReverseLinks(topology, std::move(links));
+}
+
+// Returns the silent links, and both directions of those whose records bypass them through one.
+std::vector<LinkId> ListBlockedLinks(const ClusterState& state) {
+  std::vector<LinkId> links = ListSilentLinks(state);
+  if (links.empty() || state.delayed_links.empty()) return links;
+  links.insert(links.end(), state.delayed_links.begin(), state.delayed_links.end());
+  return AddReverseLinks(state.config.topology, std::move(links));
+}
+
+// A message takes any of the cheapest paths by `costs`.
+MachineSet FindMachinesBehindSuspects(const ClusterState& state,
+                                      std::span<const std::uint8_t> costs) {
+  const Topology& topology = state.config.topology;
+  const PathTree tree(topology, costs, state.machine);
+  MachineSet machines = FindSuspects(state);
+  std::vector<MachineId> queue = machines.ToVector();
+  const auto add_receiver = [&](LinkId link) {
+    if (costs[link] == 0) return;
+    const MachineId receiver = topology.GetEndpoint(link).machine;
+    if (tree.GetDistance(GetSender(link)) + costs[link] != tree.GetDistance(receiver) ||
+        machines.Contains(receiver))
+      return;
+    machines.Insert(receiver);
+    queue.push_back(receiver);
+  };
+  std::ranges::for_each(ListBlockedLinks(state), add_receiver);
+  while (!queue.empty()) {
+    const MachineId machine = queue.back();
+    queue.pop_back();
+    for (Port port = 0; port < kPortCount; ++port) add_receiver(MakeLinkId(machine, port));
+  }
+  return machines;
 }
 
 }  // namespace
@@ -55,6 +94,30 @@ MachineSet FindReportedMachines(const ClusterState& state) {
 LinkSnapshot MakeLinkSnapshot(const ClusterState& state) {
   return {state.link_losses, ListBlockedLinks(state), FindSuspects(state),
           state.unresponsive_workers};
+}
+
+NetworkView MakeRoutingView(const ClusterState& state) {
+  NetworkView view = state.view;
+  std::vector<LinkId>& links = view.unresponsive_links;
+  if (links.empty()) return view;
+  links.insert(links.end(), state.delayed_links.begin(), state.delayed_links.end());
+  std::ranges::sort(links);
+  return view;
+}
+
+std::bitset<kPortCount> FindDelayedPorts(const ClusterState& state, const Transport& transport) {
+  return transport.FindBypassedPorts(ListSilentLinks(state), FindSuspects(state));
+}
+
+std::vector<LinkId> ListSuspectedLinks(const ClusterState& state) {
+  std::vector<LinkId> links = ListBlockedLinks(state);
+  for (const MachineId suspect : FindSuspects(state).ToVector()) {
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (state.record.IsLive(MakeLinkId(suspect, port)))
+        links.push_back(MakeLinkId(suspect, port));
+    }
+  }
+  return AddReverseLinks(state.config.topology, std::move(links));
 }
 
 // The costs do not depend on the machine, so equal link states give one tree.
@@ -84,30 +147,13 @@ void UpdateCommitTree(ClusterState& state) {
   ++state.commit_tree_version;
 }
 
-// A reply takes any of the cheapest paths back.
+// Replies take the epoch's paths, and rows also avoid the links that have become slow since.
 MachineSet FindDelayedMachines(const ClusterState& state) {
   if (state.view.unresponsive_links.empty()) return {};
-  const Topology& topology = state.config.topology;
-  const std::vector<std::uint8_t> costs = GetControlLinkCosts(topology, state.record);
-  const PathTree tree(topology, costs, state.machine);
-  MachineSet machines = FindSuspects(state);
-  std::vector<MachineId> queue = machines.ToVector();
-  const auto add_receiver = [&](LinkId link) {
-    if (costs[link] == 0) return;
-    const MachineId receiver = topology.GetEndpoint(link).machine;
-    if (tree.GetDistance(GetSender(link)) + costs[link] != tree.GetDistance(receiver) ||
-        machines.Contains(receiver))
-      return;
-    machines.Insert(receiver);
-    queue.push_back(receiver);
-  };
-  std::ranges::for_each(ListBlockedLinks(state), add_receiver);
-  while (!queue.empty()) {
-    const MachineId machine = queue.back();
-    queue.pop_back();
-    for (Port port = 0; port < kPortCount; ++port) add_receiver(MakeLinkId(machine, port));
-  }
-  return machines;
+  const std::vector<std::uint8_t> costs = GetControlLinkCosts(state.config.topology, state.record);
+  const std::vector<std::uint8_t> view_costs = AddSlowLinkCosts(costs, state.view);
+  const MachineSet machines = FindMachinesBehindSuspects(state, costs);
+  return view_costs.empty() ? machines : machines | FindMachinesBehindSuspects(state, view_costs);
 }
 
 void SuspectHistory::RecordSuspects(const ClusterState& state, Time now) {

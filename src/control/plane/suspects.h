@@ -1,10 +1,12 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 
 #include "control/plane/cluster_state.h"
 #include "dataplane/api/forwarding_snapshot.h"
+#include "dataplane/transport/transport.h"
 
 namespace hulmesh {
 
@@ -12,6 +14,16 @@ namespace hulmesh {
 [[nodiscard]] MachineSet FindReportedMachines(const ClusterState& state);
 
 [[nodiscard]] LinkSnapshot MakeLinkSnapshot(const ClusterState& state);
+
+// Returns the view in which the delayed links are unresponsive too.
+[[nodiscard]] NetworkView MakeRoutingView(const ClusterState& state);
+
+// Returns LinkState::delayed_ports of the machine that has `transport`.
+[[nodiscard]] std::bitset<kPortCount> FindDelayedPorts(const ClusterState& state,
+                                                       const Transport& transport);
+
+// Returns the links on which a record may wait for a silent link or a suspect, ascending.
+[[nodiscard]] std::vector<LinkId> ListSuspectedLinks(const ClusterState& state);
 
 // Call it after each change of the epoch or of the view's unresponsive links.
 void UpdateCommitTree(ClusterState& state);

@@ -12,6 +12,24 @@ bool IsDeliveringSlowly(const LinkStateDatabase& link_states, LinkId link) {
          (capacity > 2 * LinkMonitor::kMaxStalledFraction && capacity < kMaxSlowCapacity);
 }
 
+// The links that leave, or that enter, one host.
+class PeerGroup {
+ public:
+  void AddLink(float backlog_rate) {
+    ++link_count_;
+    if (backlog_rate > 0) rates_.push_back(backlog_rate);
+  }
+  [[nodiscard]] std::optional<double> SelectRate() {
+    const std::size_t index = link_count_ > 2 ? 1 : 0;
+    std::ranges::sort(rates_);
+    return index < rates_.size() ? std::optional(rates_[index]) : std::nullopt;
+  }
+
+ private:
+  int link_count_ = 0;
+  std::vector<double> rates_;
+};
+
 }  // namespace
 
 std::bitset<kPortCount> FindCongestedPorts(const ClusterConfig& config,
@@ -47,6 +65,37 @@ std::bitset<kPortCount> FindCongestedPorts(const ClusterConfig& config,
                   (is_congested(link) || is_congested(topology.GetReverseLink(link)));
   }
   return ports;
+}
+
+std::optional<double> FindPeerRate(const ClusterConfig& config,
+                                   const LinkStateDatabase& link_states, const EpochRecord& record,
+                                   LinkId link) {
+  const std::vector<std::uint16_t>& hosts = config.host_indexes;
+  if (hosts.empty() || record.epoch == 0 || link_states.GetBacklogRate(link) == 0)
+    return std::nullopt;
+  const Topology& topology = config.topology;
+  const int sender_host = hosts[GetSender(link)];
+  const int receiver_host = hosts[topology.GetEndpoint(link).machine];
+  PeerGroup outbound_peers;
+  PeerGroup inbound_peers;
+  for (MachineId machine = 0; machine < hosts.size(); ++machine) {
+    if (hosts[machine] != sender_host && hosts[machine] != receiver_host) continue;
+    for (Port port = 0; port < kPortCount; ++port) {
+      const LinkId outbound_link = MakeLinkId(machine, port);
+      if (!record.IsLive(outbound_link) ||
+          hosts[topology.GetEndpoint(outbound_link).machine] == hosts[machine]) {
+        continue;
+      }
+      const bool is_at_sender = hosts[machine] == sender_host;
+      const LinkId peer = is_at_sender ? outbound_link : topology.GetReverseLink(outbound_link);
+      if (peer != link)
+        (is_at_sender ? outbound_peers : inbound_peers).AddLink(link_states.GetBacklogRate(peer));
+    }
+  }
+  const std::optional<double> outbound_rate = outbound_peers.SelectRate();
+  const std::optional<double> inbound_rate = inbound_peers.SelectRate();
+  if (outbound_rate && inbound_rate) return std::min(outbound_rate, inbound_rate);
+  return outbound_rate ? outbound_rate : inbound_rate;
 }
 
 }  // namespace hulmesh

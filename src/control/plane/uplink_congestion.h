@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <optional>
 
 #include "control/membership/link_state_database.h"
 #include "topology/cluster_config.h"
@@ -15,5 +16,13 @@ namespace hulmesh {
                                                          const LinkStateDatabase& link_states,
                                                          const EpochRecord& record,
                                                          MachineId machine);
+
+// Returns the bytes per second that an unlimited `link` with a backlog can expect, if the links
+// that may share its network have backlogs too: those of `record` that leave its sender's host, and
+// those that enter its receiver's. Each group counts with its second lowest rate, so that one other
+// slow cable hides nothing, or with its lowest if it has at most two links.
+[[nodiscard]] std::optional<double> FindPeerRate(const ClusterConfig& config,
+                                                 const LinkStateDatabase& link_states,
+                                                 const EpochRecord& record, LinkId link);
 
 }  // namespace hulmesh

@@ -100,17 +100,6 @@ void Source::ScheduleRetry(std::uint32_t token_index, Duration& delay) {
 
 void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
   context_.hedge_debt -= std::min(context_.hedge_debt, 1U);
-  const LinkSnapshot& links = *context_.snapshot->links;
-  if (!links.unresponsive_links.empty()) {
-    // A holder that the shortest path does not reach in time gets another one beside it.
-    const Topology& topology = context_.config.topology;
-    bool is_path_blocked = false;
-    VisitBackupLinks(topology, context_.machine, route, [&](LinkId link) {
-      is_path_blocked |=
-          links.IsUnresponsive(link) || links.suspects.Contains(topology.GetEndpoint(link).machine);
-    });
-    if (is_path_blocked) route.backup_paths = {};
-  }
   const std::uint32_t handle =
       attempts_.AddAttempt({round_->relay->GetTag().epoch,
                             {token_index, 0, route.nodes, std::move(route.backup_paths)},

@@ -116,6 +116,7 @@ std::optional<ByteView> FindFrame(ByteView bytes) {
 }
 
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
+  awaited_ports_.reset(port);
   std::size_t offset = 0;
   while (const std::optional<ByteView> frame = FindFrame(bytes.subspan(offset))) {
     const auto header = LoadUnaligned<FrameHeader>(frame->data());
@@ -255,6 +256,7 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
     run.GetByteCount(record.category) +=
         size - std::reduce(run.byte_counts.begin(), run.byte_counts.end());
     if (detour != nullptr) {
+      awaited_ports_.set(port);
       links_[port].detoured_token_bytes +=
           run.GetByteCount(ByteCategory::kDispatch) + run.GetByteCount(ByteCategory::kCombine);
     }

@@ -29,6 +29,12 @@ constexpr double kLargeRecordBytes = 128 << 10;
 constexpr float kDegradedThreshold = 0.85F;
 constexpr float kMinRelativeChange = 0.1F;
 constexpr float kMinCapacity = 1e-3F;
+// A backlog's rate is flooded too. It follows a change by this factor after this time, and a large
+// drop at once.
+constexpr double kBacklogRateTolerance = 1.5;
+constexpr Duration kMinBacklogRateInterval = 1s;
+constexpr double kLargeDropFactor = 3;
+constexpr Duration kBacklogRateLifetime = 3s;
 
 // Each change of a capacity is flooded, so small ones are ignored.
 void UpdateCapacity(float measured_fraction, float& capacity) {
@@ -92,6 +98,35 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
       static_cast<float>(ConvertToSeconds(counters.nominal_time - start.nominal_time) /
                          ConvertToSeconds(counters.busy_time - start.busy_time));
   UpdateCapacity(fraction, link.capacity);
+}
+
+bool LinkMonitor::RecordUnlimitedLinkEstimate(Port port, float fraction,
+                                              std::optional<double> backlog_rate, Time now) {
+  Link& link = links_[port];
+  const float capacity = link.capacity;
+  UpdateCapacity(fraction, link.capacity);
+  if (!backlog_rate) return link.capacity != capacity;
+  const double ratio = link.backlog_rate / *backlog_rate;
+  const bool is_new_rate =
+      now >= std::exchange(link.backlog_rate_end, now + kBacklogRateLifetime) ||
+      ratio > kLargeDropFactor ||
+      (std::max(ratio, 1 / ratio) > kBacklogRateTolerance &&
+       now >= link.backlog_rate_time + kMinBacklogRateInterval);
+  if (is_new_rate) {
+    link.backlog_rate = static_cast<float>(*backlog_rate);
+    link.backlog_rate_time = now;
+  }
+  return is_new_rate || link.capacity != capacity;
+}
+
+std::vector<float> LinkMonitor::ListBacklogRates(Time now) const {
+  std::vector<float> rates;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (now >= links_[port].backlog_rate_end) continue;
+    rates.resize(kPortCount);
+    rates[port] = links_[port].backlog_rate;
+  }
+  return rates;
 }
 
 void LinkMonitor::RecordForwardingFraction(float fraction) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <optional>
+#include <vector>
 
 #include "base/interface_counters.h"
 #include "dataplane/transport/decaying_maximum.h"
@@ -47,6 +49,10 @@ class LinkMonitor {
   void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {});
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
+  // Takes the fraction of its reference rate that an unlimited link carries, and the bytes per
+  // second of its backlog, if that was just measured. Returns whether the link state changes.
+  [[nodiscard]] bool RecordUnlimitedLinkEstimate(Port port, float fraction,
+                                                 std::optional<double> backlog_rate, Time now);
   // One of the link's connections has delivered next to nothing for seconds.
   void RecordStall(Port port) { links_[port].has_stalled = true; }
   // One of them has delivered a part of a backlog, but slowly.
@@ -65,6 +71,12 @@ class LinkMonitor {
   void SetRole(Port port, LinkRole role) { links_[port].role = role; }
   // As in FindCongestedPorts.
   void SetCongested(Port port, bool is_congested) { links_[port].is_congested = is_congested; }
+  // Takes the time at which the LinkProber reports the link unless it gets a reply.
+  void SetReplyDeadline(Port port, Time deadline) { links_[port].reply_deadline = deadline; }
+  // The neighbor runs on this host, and has had no CPU time for that reply.
+  void RecordCpuWait(Port port, Time now) { links_[port].cpu_wait_time = now; }
+  // As in FindPeerRate.
+  void SetPeerRate(Port port, std::optional<double> rate) { links_[port].peer_rate = rate; }
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
@@ -76,10 +88,17 @@ class LinkMonitor {
     return now < links_[port].slow_backlog_end;
   }
   [[nodiscard]] bool IsCongested(Port port) const { return links_[port].is_congested; }
+  // As in LinkState::backlog_rates.
+  [[nodiscard]] std::vector<float> ListBacklogRates(Time now) const;
+  [[nodiscard]] std::optional<double> GetPeerRate(Port port) const {
+    return links_[port].peer_rate;
+  }
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
   [[nodiscard]] Time GetLastReceiveTime(Port port) const { return links_[port].last_receive_time; }
+  [[nodiscard]] Time GetReplyDeadline(Port port) const { return links_[port].reply_deadline; }
+  [[nodiscard]] Time GetCpuWaitTime(Port port) const { return links_[port].cpu_wait_time; }
   // Returns true if a timeout has expired, and DetectSilence or ConfirmSuspicion has not seen that.
   [[nodiscard]] bool IsSilenceCheckDue(Port port, Time now) const {
     const Link& link = links_[port];
@@ -129,6 +148,8 @@ class LinkMonitor {
     Time last_heartbeat_time{};
     Time last_send_time{};
     Time last_padding_time{};  // When TakeHeartbeat last returned true.
+    Time reply_deadline = kNever;
+    Time cpu_wait_time{};
     Timeout silence;
     Timeout suspicion;
     LinkRole role = LinkRole::kNormal;
@@ -139,6 +160,10 @@ class LinkMonitor {
     bool has_stalled = false;
     bool is_congested = false;
     Time slow_backlog_end{};
+    float backlog_rate = 0;
+    Time backlog_rate_time{};
+    Time backlog_rate_end{};
+    std::optional<double> peer_rate;
   };
 
   [[nodiscard]] static Duration GetLateness(const Link& link);

@@ -98,4 +98,16 @@ std::vector<std::uint8_t> GetControlLinkCosts(const Topology& topology, const Ep
   return costs;
 }
 
+std::vector<std::uint8_t> AddSlowLinkCosts(std::span<const std::uint8_t> costs,
+                                           const NetworkView& view) {
+  std::vector<std::uint8_t> view_costs;
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    const float capacity = view.link_capacities[link];
+    if (capacity == 0 || capacity >= kMaxSlowCapacity) continue;
+    if (view_costs.empty()) view_costs.assign(costs.begin(), costs.end());
+    view_costs[link] = static_cast<std::uint8_t>(std::min(1 / capacity, 255.0F));
+  }
+  return view_costs;
+}
+
 }  // namespace hulmesh

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/control_messages.h"
-#include "topology/topology.h"
+#include "topology/network_view.h"
 
 namespace hulmesh {
 
@@ -41,5 +41,9 @@ class PathTree {
 // drained machines.
 [[nodiscard]] std::vector<std::uint8_t> GetControlLinkCosts(const Topology& topology,
                                                             const EpochRecord& record);
+
+// Returns `costs` with those of the slow links of `view` replaced, or nothing if it has none.
+[[nodiscard]] std::vector<std::uint8_t> AddSlowLinkCosts(std::span<const std::uint8_t> costs,
+                                                         const NetworkView& view);
 
 }  // namespace hulmesh

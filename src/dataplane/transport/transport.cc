@@ -86,6 +86,25 @@ void Transport::SetView(const NetworkView& view) {
   }
 }
 
+std::bitset<kPortCount> Transport::FindBypassedPorts(std::span<const LinkId> links,
+                                                     const MachineSet& relays) const {
+  const auto is_affected = [&](std::span<const Port> path) {
+    MachineId machine = machine_;
+    return std::ranges::any_of(path, [&](Port port) {
+      const LinkId link = MakeLinkId(machine, port);
+      const MachineId sender = std::exchange(machine, config_.topology.GetEndpoint(link).machine);
+      return std::ranges::binary_search(links, link) || relays.Contains(sender);
+    });
+  };
+  std::bitset<kPortCount> ports;
+  for (Port port = 0; port < kPortCount; ++port)
+    ports[port] = is_affected(links_[port].tunnel_path);
+  for (const Detour& detour : detours_) {
+    if (is_affected(detour.path)) ports.set(detour.degraded_port);
+  }
+  return ports;
+}
+
 void Transport::SendPadding(Port port, std::size_t size) {
   const RecordHeader header(RecordType::kPadding, sizeof(RecordHeader) + size);
   Enqueue(port, {.outlives_epoch = true}, {ViewAsBytes(header), Bytes(size)});
@@ -154,6 +173,7 @@ void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory categ
            .priority = priority,
            .stream = &stream},
           parts, payload);
+  if (category == ByteCategory::kDispatch) awaited_ports_.set(port);
   std::size_t& peak = stream.loads[port].peak_queue_bytes;
   peak = std::max(peak, links_[port].queue.GetByteCount());
   if (++stream.record_count == kLargeStepRecordCount) large_step_jobs_.push_back(stream.tag.job);
@@ -294,6 +314,8 @@ void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView conte
     header.header = {RecordType::kRouted,
                      sizeof(header) + path.size() + content.size() + suffix.size()};
   }
+  if (header.channel != Channel::kFetch && header.channel != Channel::kBulk)
+    awaited_ports_.set(port);
   const RecordParts parts{ViewAsBytes(header), path, content, suffix};
   IsOrdered(header.channel) ? EnqueueInOrder(port, record, parts) : Enqueue(port, record, parts);
 }

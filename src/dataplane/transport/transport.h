@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <deque>
 #include <list>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "base/shared_vector.h"
@@ -123,6 +125,16 @@ class Transport {
     return byte_count;
   }
 
+  // Returns the ports of the degraded links whose detours or tunnels cross one of the ascending
+  // `links`, or pass through one of `relays`.
+  [[nodiscard]] std::bitset<kPortCount> FindBypassedPorts(std::span<const LinkId> links,
+                                                          const MachineSet& relays) const;
+  // Returns the ports that have taken a token, or a routed record that a step may wait for, since
+  // the previous call and their latest input.
+  [[nodiscard]] std::bitset<kPortCount> TakeAwaitedPorts() {
+    return std::exchange(awaited_ports_, {});
+  }
+
   // True if one of the latest kLargeStepRecordCount step records was urgent.
   [[nodiscard]] bool HasUrgentTraffic() const {
     return records_since_urgent_count_ < kLargeStepRecordCount;
@@ -206,6 +218,7 @@ class Transport {
   std::vector<std::uint8_t> view_costs_;   // Empty unless a link of the latest view is slow.
   std::optional<PathTree> view_paths_;     // By those costs, and computed on first use.
   std::vector<Detour> detours_;
+  std::bitset<kPortCount> awaited_ports_;
   std::list<StepStream> streams_;       // In the order of their opening.
   std::vector<JobId> large_step_jobs_;  // One for each open large step.
   std::uint64_t records_since_urgent_count_ = kLargeStepRecordCount;

@@ -14,14 +14,8 @@ const PathTree& Transport::GetPaths(bool is_ordered) {
 }
 
 void Transport::UpdateTunnels(const NetworkView& view) {
-  view_costs_.clear();
+  view_costs_ = AddSlowLinkCosts(link_costs_.Get(), view);
   view_paths_.reset();
-  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
-    const float capacity = view.link_capacities[link];
-    if (capacity == 0 || capacity >= kMaxSlowCapacity) continue;
-    if (view_costs_.empty()) view_costs_ = link_costs_;
-    view_costs_[link] = static_cast<std::uint8_t>(std::min(1 / capacity, 255.0F));
-  }
   for (Port port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine_, port);
     const float capacity = view.link_capacities[link];
@@ -40,6 +34,7 @@ void Transport::EnqueueInOrder(Port port, const RecordAttributes& attributes, Re
   const std::uint64_t number = link.GetSequence(attributes.traffic_class).sent_count++;
   if (link.tunnel_path.empty()) return Enqueue(port, attributes, parts);
   const Bytes record = ConcatenateBytes(parts);
+  awaited_ports_.set(link.tunnel_path.front());
   Enqueue(link.tunnel_path.front(), attributes,
           {MakeDetourPrefix(port, link.tunnel_path, /*priority=*/0, record.size() + sizeof(number)),
            record, ViewAsBytes(number)});

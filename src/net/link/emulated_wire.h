@@ -42,6 +42,7 @@ class EmulatedWire final : public LinkChannel {
   }
   [[nodiscard]] Duration TakeBacklogTime() override { return channel_->TakeBacklogTime(); }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
+  [[nodiscard]] bool IsProbing(Time now) const override { return channel_->IsProbing(now); }
   [[nodiscard]] std::uint64_t ReadSentBytes() const override { return channel_->ReadSentBytes(); }
 
  private:

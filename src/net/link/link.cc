@@ -102,6 +102,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   channel_->Update(now);
   if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
   padding_bytes_ += channel_->TakeProbeBytes(now);
+  if (!channel_->IsProbing(now)) padding_bytes_ = 0;
   if (measurement_.end_time != kNever) AdvanceMeasurement(now);
   std::size_t sent_bytes = 0;
   while (true) {

@@ -50,6 +50,10 @@ class Link {
   void ReportProgress(LinkMonitor& monitor, Time now) {
     if (tcp_ != nullptr) tcp_->ReportProgress(monitor, port_, now);
   }
+  // Returns nullptr unless the neighbor is on another host.
+  [[nodiscard]] RateEstimator* GetRateEstimator() {
+    return tcp_ != nullptr ? tcp_->GetRateEstimator() : nullptr;
+  }
   // Returns whether a control message was written since the previous call.
   [[nodiscard]] bool TakeControlFlag() {
     return std::exchange(connection_.has_sent_control_message, false);

@@ -41,6 +41,8 @@ class LinkChannel {
   [[nodiscard]] virtual Duration TakeBacklogTime() { return {}; }
   // Returns the bytes of padding that the channel needs now to measure its rate.
   [[nodiscard]] virtual std::size_t TakeProbeBytes(Time /*now*/) { return 0; }
+  // False once the channel no longer needs the padding that has not been sent.
+  [[nodiscard]] virtual bool IsProbing(Time /*now*/) const { return false; }
   // Returns the bytes of the present connection that have left this host's kernel.
   [[nodiscard]] virtual std::uint64_t ReadSentBytes() const = 0;
 };

@@ -18,6 +18,8 @@ constexpr std::size_t kActiveRoundBytes = 4 << 10;
 constexpr Duration kActiveTime = 10s;
 // By which PollSet::WaitUntil rounds a timeout up.
 constexpr Duration kTimerSlack = 1ms;
+// A neighbor that has run this long without a reply has not got the probe.
+constexpr Duration kMaxReplyCpuTime = 4ms;
 
 int CountLinks(const PortAddresses& addresses) {
   return static_cast<int>(
@@ -154,8 +156,22 @@ std::size_t LinkSet::Transmit(const PollSet& poll_set) {
   std::size_t sent_bytes = 0;
   for (Link& link : links_) sent_bytes += link.Transmit(poll_set, node_);
   stalls_.RecordSentBytes(sent_bytes);
+  if (node_.GetConfig().link_bytes_per_second == 0) CompareUnlimitedLinks();
   PublishSessions();
   return sent_bytes;
+}
+
+// Links that share a network slow each other down, so the rates of their backlogs come first.
+void LinkSet::CompareUnlimitedLinks() {
+  for (Port port = 0; port < kPortCount; ++port) {
+    RateEstimator* estimator = links_[port].GetRateEstimator();
+    if (estimator == nullptr) continue;
+    peak_rate_ = std::max(peak_rate_, estimator->GetPeakRate());
+    estimator->SetReferenceRate(
+        std::min(peak_rate_, node_.GetLinkMonitor().GetPeerRate(port).value_or(peak_rate_)));
+    node_.HandleUnlimitedLinkEstimate(port, static_cast<float>(estimator->GetFraction()),
+                                      estimator->TakeBacklogRate());
+  }
 }
 
 void LinkSet::ReportSchedulingDelay(Time now) {
@@ -164,12 +180,25 @@ void LinkSet::ReportSchedulingDelay(Time now) {
   // One check suffices: a thread that sleeps again has sent its heartbeat, and a later round reads
   // that before the silence is confirmed.
   for (Port port = 0; port < kPortCount; ++port) {
+    if (now >= monitor.GetReplyDeadline(port) && IsReplyWaitingForCpu(port))
+      monitor.RecordCpuWait(port, now);
     if (!monitor.IsSilenceCheckDue(port, now)) continue;
     const pid_t pid = links_[port].GetNeighborPid();
     if (pid == 0 || !IsHeartbeatThreadRunnable(pid)) continue;
     spdlog::debug("the neighbor at link {} waits for a CPU", FormatDirection(port));
     monitor.RecordHeartbeat(monitor.GetSession(port), now);
   }
+}
+
+// Hedges around a neighbor that waits for a CPU would only add to the load of this host.
+bool LinkSet::IsReplyWaitingForCpu(Port port) {
+  const pid_t pid = links_[port].GetNeighborPid();
+  const std::optional<Duration> cpu_time = pid == 0 ? std::nullopt : ReadCpuTimeIfRunnable(pid);
+  if (!cpu_time) return false;
+  const Time input_time = node_.GetLinkMonitor().GetLastReceiveTime(port);
+  OverdueReply& reply = overdue_replies_[port];
+  if (reply.input_time != input_time) reply = {input_time, *cpu_time};
+  return *cpu_time < reply.cpu_time + kMaxReplyCpuTime;
 }
 
 void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {

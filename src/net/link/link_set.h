@@ -79,9 +79,17 @@ class LinkSet {
   void FinishRound(std::size_t link_bytes, Duration batching_delay);
 
  private:
+  // A neighbor's CPU time when its reply first was overdue in the silence since `input_time`.
+  struct OverdueReply {
+    Time input_time = kNever;
+    Duration cpu_time{};
+  };
+
   [[nodiscard]] LinkConnector::Demands GetDemands() const;
   void HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat);
   void PublishSessions();
+  void CompareUnlimitedLinks();
+  [[nodiscard]] bool IsReplyWaitingForCpu(Port port);
   void WakeNeighbors();
   // Calls `wait` with `deadline`, and returns its result.
   template <typename Wait>
@@ -101,6 +109,8 @@ class LinkSet {
   HeartbeatChannel heartbeats_;
   ThreadTimeReader thread_times_;
   StallMonitor stalls_;
+  std::array<OverdueReply, kPortCount> overdue_replies_;
+  double peak_rate_ = 0;  // Of any link to another host, in bytes per second.
   bool wakes_neighbors_ = false;
   std::uint64_t decided_step_count_ = 0;
 };

@@ -2,142 +2,209 @@
 
 #include <algorithm>
 
+#include "topology/network_view.h"
+
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Fewer late bytes, such as a lost heartbeat, say nothing about the rate.
-constexpr std::uint64_t kMinQueuedBytes = 8 << 10;
-constexpr double kMinFraction = 0.01;
 // With traffic in both directions, acknowledgements wait behind data, and TCP does not fill a link.
 constexpr double kHealthyFraction = 0.75;
-constexpr double kPacketHeaderBytes = 66;  // Ethernet, IPv4, and TCP with timestamps.
+// The reference of an unlimited link is itself a measurement. So the link is degraded only below
+// kMaxSlowCapacity, and then until it reaches this fraction.
+constexpr double kRecoveredFraction = 0.5;
 // A traffic shaper passes a burst at any rate, so a throughput must be clearly above the estimate.
 constexpr double kMinRecoveryFactor = 1.5;
 constexpr double kProbeSampleCount = 2.5;  // At the estimated rate.
-constexpr double kMaxProbeShare = 0.1;     // Of a link's time.
-// That share would let a link at the lowest estimate wait a minute for the probe that clears it.
+// A probe is abandoned after this many times its expected duration.
+constexpr int kProbeTimeoutFactor = 2;
+constexpr double kMaxProbeShare = 0.1;  // Of a link's time.
+// That share would let a very slow link wait a minute for the probe that clears it.
 constexpr Duration kMaxProbeInterval = 5s;
-// One acknowledgement covers several segments, so fewer bytes give a coarse rate.
-constexpr std::uint64_t kSampleSegmentCount = 10;
-constexpr std::uint64_t kMaxSampleBytes = 32 << 10;
+// A sender that lacks CPU time may never reach an unlimited link's reference again. So that link is
+// healthy once this many probes in a row have met no backlog.
+constexpr int kMaxProbeCount = 2;
+
+// Late acknowledgements make one sample too low and the next too high.
+double GetMedian(std::array<double, 3> samples) {
+  std::ranges::sort(samples);
+  return samples[1];
+}
 
 }  // namespace
 
-void RateEstimator::RecordCounters(const TcpCounters& counters, std::uint64_t written_bytes,
-                                   Time now) {
-  const Observation observation{now, counters, written_bytes};
-  latest_counters_ = counters;
-  if (!IsDegraded() && !backlog_start_ && now > sample_time_ + kSampleLifetime) samples_.fill(1);
-  const bool has_backlog = DetectBacklog(observation);
+void RateEstimator::RecordObservation(const TcpObservation& observation) {
+  latest_ = observation;
+  written_bytes_ = observation.written_bytes;
+  peak_meter_.RecordObservation(observation);
+  if (!IsDegraded() && !backlog_start_ && observation.time > sample_time_ + kSampleLifetime)
+    samples_ = kHealthySamples;
+  const double max_slow_rate = kMaxSlowCapacity * reference_rate_;
+  if (const auto finding = backlog_meter_.RecordObservation(observation, max_slow_rate))
+    HandleFinding(*finding);
+  const bool has_backlog = DetectBacklog();
   if (has_backlog) {
-    MeasureBacklog(observation);
+    MeasureBacklog();
   } else {
     backlog_start_.reset();
   }
-  MeasureThroughput(observation, has_backlog);
+  MeasureThroughput(has_backlog);
 }
 
-void RateEstimator::RecordWrite(Time now) {
-  if (IsDegraded() && !throughput_start_) throughput_start_ = {now, latest_counters_};
+void RateEstimator::HandleDisconnection() {
+  RateEstimator next(is_unlimited_ ? 0 : reference_rate_);
+  next.SetReferenceRate(reference_rate_);
+  if (fraction_ < kMaxSlowCapacity) {
+    next.samples_ = samples_;
+    next.fraction_ = fraction_;
+  }
+  *this = next;
+}
+
+void RateEstimator::HandleFinding(const BacklogMeter::Finding& finding) {
+  probe_count_ = 0;
+  if (GetFraction() < kMaxSlowCapacity) return;
+  if (!finding.is_confirmed) {
+    suspected_rate_ = finding.rate;
+    return;
+  }
+  SetSamples({finding.rate, finding.rate, finding.rate});
+  probe_time_ = latest_.time + GetProbeInterval(GetRate());
+}
+
+void RateEstimator::RecordWrite(std::uint64_t byte_count, Time now) {
+  written_bytes_ += byte_count;
+  if (IsDegraded() && !throughput_start_) throughput_start_ = {now, latest_.counters};
 }
 
 std::size_t RateEstimator::TakeProbeBytes(Time now) {
-  // A backlog gives samples by itself.
-  if (!IsDegraded() || now < probe_time_ || backlog_start_) return 0;
-  probe_time_ = now + GetProbeInterval();
+  const std::optional<double> suspected_rate = std::exchange(suspected_rate_, {});
+  // A degraded link's backlog gives samples by itself.
+  if (now < probe_time_ || (IsDegraded() ? backlog_start_.has_value() : !suspected_rate)) return 0;
+  if (IsDegraded() && is_unlimited_ && probe_count_++ == kMaxProbeCount) {
+    SetSamples(kHealthySamples);
+    return 0;
+  }
+  const double rate = IsDegraded() ? GetRate() : suspected_rate.value();
+  const double byte_count = GetProbeBytes(rate);
+  probe_time_ = now + GetProbeInterval(rate);
+  probe_deadline_ = now + kProbeTimeoutFactor * ConvertToDuration(byte_count / rate);
   throughput_start_.reset();
-  return static_cast<std::size_t>(GetProbeBytes());
+  return static_cast<std::size_t>(byte_count);
 }
 
 Time RateEstimator::GetNextDeadline() const {
+  const bool may_have_backlog =
+      written_bytes_ >= latest_.counters.acknowledged_bytes + latest_.GetMinBacklogBytes();
+  return std::min(GetThroughputDeadline(),
+                  may_have_backlog ? latest_.time + PeakRateMeter::kMinWindow : kNever);
+}
+
+Time RateEstimator::GetThroughputDeadline() const {
   if (!throughput_start_) return kNever;
-  const std::chrono::duration<double> sample_time(static_cast<double>(2 * GetSampleBytes()) /
-                                                  nominal_rate_);
-  return throughput_start_->time + std::max(kSampleTime, std::chrono::round<Duration>(sample_time));
+  const auto min_bytes = static_cast<double>(2 * latest_.GetSampleBytes());
+  return throughput_start_->time +
+         std::max(GetSampleTime(), ConvertToDuration(min_bytes / reference_rate_));
 }
 
-std::uint64_t RateEstimator::GetSampleBytes() const {
-  return std::clamp<std::uint64_t>(kSampleSegmentCount * latest_counters_.segment_bytes, 1,
-                                   kMaxSampleBytes);
+double RateEstimator::GetRate() const {
+  if (IsDegraded()) return GetMedian(samples_);
+  return is_unlimited_ ? 0 : reference_rate_;
 }
 
-double RateEstimator::GetProbeBytes() const {
-  return std::max(
-      static_cast<double>(2 * GetSampleBytes()),
-      GetFraction() * nominal_rate_ * kProbeSampleCount * ConvertToSeconds(kSampleTime));
+bool RateEstimator::IsCongested(Time now) const {
+  return samples_[2] < kMaxSlowCapacity * reference_rate_ &&
+         (backlog_start_ || now < probe_time_ - kSampleTime);
 }
 
-Duration RateEstimator::GetProbeInterval() const {
-  return std::min(
-      kMaxProbeInterval,
-      ConvertToDuration(GetProbeBytes() / (GetFraction() * nominal_rate_) / kMaxProbeShare));
+double RateEstimator::GetMinHealthyRate() const {
+  return (is_unlimited_ ? kRecoveredFraction : kHealthyFraction) * reference_rate_;
 }
 
-double RateEstimator::GetFraction() const {
-  auto samples = samples_;
-  std::ranges::sort(samples);
-  // Late acknowledgements make one sample too low and the next too high.
-  return samples[2] < kHealthyFraction ? samples[1] : 1;
+Duration RateEstimator::GetSampleTime() const {
+  return kSampleTime + 2 * latest_.counters.min_round_trip_time;
 }
 
-double RateEstimator::ComputeFraction(const Observation& start, const Observation& end) const {
-  const double byte_count =
-      static_cast<double>(end.counters.acknowledged_bytes - start.counters.acknowledged_bytes) +
-      kPacketHeaderBytes * (end.counters.packet_count - start.counters.packet_count);
-  return std::max(byte_count / ConvertToSeconds(end.time - start.time) / nominal_rate_,
-                  kMinFraction);
+double RateEstimator::GetProbeBytes(double rate) const {
+  return std::max(static_cast<double>(2 * latest_.GetSampleBytes()),
+                  rate * kProbeSampleCount * ConvertToSeconds(GetSampleTime()));
+}
+
+Duration RateEstimator::GetProbeInterval(double rate) const {
+  return std::min(kMaxProbeInterval,
+                  ConvertToDuration(GetProbeBytes(rate) / rate / kMaxProbeShare));
+}
+
+// Nothing else changes the fraction, so a brief change of the reference does not.
+void RateEstimator::SetSamples(const std::array<double, 3>& samples) {
+  samples_ = samples;
+  sample_time_ = latest_.time;
+  const bool was_degraded = IsDegraded();
+  const bool is_degraded = std::ranges::max(samples) < GetMinHealthyRate();
+  fraction_ = is_degraded ? std::max(GetMedian(samples) / reference_rate_, kMinFraction) : 1;
+  if (is_degraded == was_degraded) return;
+  probe_deadline_ = {};
+  throughput_start_.reset();
 }
 
 // Unsent bytes show a slow interface. A slow path behind a fast one can hold seconds of traffic in
 // its queues, which shows only in late acknowledgements.
-bool RateEstimator::DetectBacklog(const Observation& observation) {
-  const TcpCounters& counters = observation.counters;
-  const std::uint64_t threshold = counters.acknowledged_bytes + kMinQueuedBytes;
+bool RateEstimator::DetectBacklog() {
+  const TcpCounters& counters = latest_.counters;
+  const std::uint64_t threshold = counters.acknowledged_bytes + TcpObservation::kMinLateBytes;
   // Bytes that are not acknowledged two samples after a round trip wait in a queue of the network.
-  if (observation.time >= queue_check_.time + 2 * kSampleTime + counters.min_round_trip_time) {
+  if (latest_.time >= queue_check_.time + 2 * kSampleTime + counters.min_round_trip_time) {
     has_network_queue_ = threshold <= queue_check_.written_bytes;
-    queue_check_ = observation;
+    queue_check_ = latest_;
   }
-  has_network_queue_ &= threshold <= observation.written_bytes;
+  has_network_queue_ &= threshold <= latest_.written_bytes;
   return counters.unsent_bytes > 0 || has_network_queue_;
 }
 
-void RateEstimator::MeasureBacklog(const Observation& observation) {
-  if (!backlog_start_) backlog_start_ = observation;
-  const Observation start = *backlog_start_;
-  const TcpCounters& counters = observation.counters;
-  const Duration elapsed_time = observation.time - start.time;
+void RateEstimator::MeasureBacklog() {
+  if (!backlog_start_) backlog_start_ = latest_;
+  const TcpObservation start = *backlog_start_;
+  const Duration elapsed_time = latest_.time - start.time;
+  longest_silence_ =
+      std::min(std::max(longest_silence_, latest_.counters.silence_time), elapsed_time);
   // An outage of any length yields one sample. A very slow link gets coarse ones.
-  const std::uint64_t min_bytes = elapsed_time < kSampleLifetime / 2 ? GetSampleBytes() : 1;
-  if (elapsed_time < kSampleTime + 2 * counters.min_round_trip_time ||
-      counters.acknowledged_bytes < start.counters.acknowledged_bytes + min_bytes) {
+  const std::uint64_t min_bytes = elapsed_time < kSampleLifetime / 2 ? latest_.GetSampleBytes() : 1;
+  if (elapsed_time < GetSampleTime() ||
+      latest_.counters.acknowledged_bytes < start.counters.acknowledged_bytes + min_bytes) {
     return;
   }
-  backlog_start_ = observation;
-  // A receiver that waits for a CPU closes its window, and says nothing about the network.
-  if (10 * (counters.receiver_limited_time - start.counters.receiver_limited_time) > elapsed_time) {
+  backlog_start_ = latest_;
+  const double rate = latest_.GetRateSince(start);
+  const bool has_late_acknowledgements =
+      std::exchange(longest_silence_, {}) > latest_.GetMaxSilence(rate) &&
+      latest_.counters.retransmitted_bytes == start.counters.retransmitted_bytes;
+  // Only the BacklogMeter degrades an unlimited link, since its peers' rates come from theirs.
+  if (latest_.IsReceiverLateSince(start) ||
+      (!IsDegraded() && (is_unlimited_ || has_late_acknowledgements))) {
     return;
   }
-  samples_ = {samples_[1], samples_[2], ComputeFraction(start, observation)};
-  sample_time_ = observation.time;
-  probe_time_ = observation.time + GetProbeInterval();
+  SetSamples({samples_[1], samples_[2], rate});
+  probe_count_ = 0;
+  if (IsDegraded()) {
+    probe_time_ = latest_.time + GetProbeInterval(GetRate());
+  } else if (rate < kMaxSlowCapacity * reference_rate_) {
+    probe_time_ = std::max(probe_time_, latest_.time + kSampleLifetime);
+  }
 }
 
 // Without a backlog, the throughput is a lower bound on the rate.
-void RateEstimator::MeasureThroughput(const Observation& observation, bool has_backlog) {
-  if (!throughput_start_ || observation.time < GetNextDeadline()) return;
-  const Observation start = *throughput_start_;
-  throughput_start_.reset();
-  const double fraction = ComputeFraction(start, observation);
-  if (has_backlog || fraction < std::min(kMinRecoveryFactor * GetFraction(), kHealthyFraction) ||
-      observation.counters.acknowledged_bytes <
-          start.counters.acknowledged_bytes + GetSampleBytes()) {
+void RateEstimator::MeasureThroughput(bool has_backlog) {
+  if (!throughput_start_ || latest_.time < GetThroughputDeadline()) return;
+  const TcpObservation start = *std::exchange(throughput_start_, {});
+  const double rate = latest_.GetRateSince(start);
+  if (has_backlog || rate < std::min(kMinRecoveryFactor * GetRate(), GetMinHealthyRate()) ||
+      latest_.counters.acknowledged_bytes <
+          start.counters.acknowledged_bytes + latest_.GetSampleBytes()) {
     return;
   }
-  samples_.fill(fraction);
-  sample_time_ = probe_time_ = observation.time;
+  SetSamples({rate, rate, rate});
+  probe_time_ = latest_.time;
 }
 
 }  // namespace hulmesh

@@ -2,69 +2,91 @@
 
 #include <array>
 #include <chrono>
+#include <limits>
 #include <optional>
+#include <utility>
 
-#include "base/types.h"
-#include "io/tcp_socket.h"
-#include "topology/network_view.h"
+#include "net/link/rate_meters.h"
 
 namespace hulmesh {
 
-// Estimates what a real network carries for one TCP connection, from the kernel's counters. The
-// rate shows only while bytes wait for the network, so a link counts as healthy until it has been
-// slow for three samples in a row, and a slow link without a backlog asks for probes. Uses no clock
-// or socket. Measurements: journal/real-links.md.
+// Estimates what a real network carries for one TCP link, from the kernel's counters. The rate
+// shows only while bytes wait for the network, so a link counts as healthy until its BacklogMeter
+// finds it very slow, or it has been below its nominal rate for three samples in a row. One that
+// seems or is slow asks for probes. Rates are in bytes per second. Uses no clock or socket. See
+// journal/real-links.md and journal/slow-links-without-a-rate.md.
 class RateEstimator {
  public:
   // Twice the delay of an acknowledgement.
   static constexpr Duration kSampleTime = std::chrono::milliseconds(80);
   // After this time without a sample, a healthy link forgets its samples.
   static constexpr Duration kSampleLifetime = std::chrono::seconds(2);
+  // Lower fractions are reported as this one, since only a ProgressChecker decides on a stall.
+  static constexpr double kMinFraction = 0.01;
 
-  // `nominal_rate` is in bytes per second, and positive.
-  explicit RateEstimator(double nominal_rate) : nominal_rate_(nominal_rate) {}
+  // A `nominal_rate` of 0 means unlimited.
+  explicit RateEstimator(double nominal_rate)
+      : is_unlimited_(nominal_rate == 0), reference_rate_(nominal_rate) {}
 
-  // Takes the counters and the total of written bytes, before anything more is written.
-  void RecordCounters(const TcpCounters& counters, std::uint64_t written_bytes, Time now);
+  // Takes what an unlimited link should carry, or 0 if that is unknown. Other links ignore it.
+  void SetReferenceRate(double rate) { reference_rate_ = is_unlimited_ ? rate : reference_rate_; }
+  void RecordObservation(const TcpObservation& observation);
+  // Forgets all but a very low estimate, which the next connection probes at once. The queue of a
+  // link that has just become slow can delay its heartbeats for so long that it is closed.
+  void HandleDisconnection();
+  // Says that `byte_count` bytes are written after the latest observation.
+  void RecordWrite(std::uint64_t byte_count, Time now);
 
-  // Says that a frame is written after the latest RecordCounters.
-  void RecordWrite(Time now);
-
-  // Returns the fraction of the nominal rate: exactly 1 unless the link is clearly slower.
-  [[nodiscard]] double GetFraction() const;
+  // Returns the fraction of the reference rate: exactly 1 unless the link is clearly slower.
+  [[nodiscard]] double GetFraction() const { return fraction_; }
+  // Returns the rate of a degraded link, and else the nominal one.
+  [[nodiscard]] double GetRate() const;
+  [[nodiscard]] double GetPeakRate() const { return peak_meter_.GetRate(); }
+  // As in BacklogMeter::TakeMeanRate.
+  [[nodiscard]] std::optional<double> TakeBacklogRate() { return backlog_meter_.TakeMeanRate(); }
   // True while a backlog has lately drained at under kMaxSlowCapacity. That ends before a probe.
-  [[nodiscard]] bool IsCongested(Time now) const {
-    return samples_[2] < kMaxSlowCapacity && (backlog_start_ || now < probe_time_ - kSampleTime);
-  }
+  [[nodiscard]] bool IsCongested(Time now) const;
   // Returns the bytes of a probe, once, when one is due.
   [[nodiscard]] std::size_t TakeProbeBytes(Time now);
-  // Returns the time for the next RecordCounters, if a slow link's recovery could be missed later.
+  // False once the unsent bytes of the latest probe are no longer needed.
+  [[nodiscard]] bool IsProbing(Time now) const { return now < probe_deadline_; }
+  // Returns the time of the next observation that is needed even if nothing else happens.
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
-  struct Observation {
-    Time time{};
-    TcpCounters counters;
-    std::uint64_t written_bytes = 0;
-  };
+  static constexpr double kHealthySample = std::numeric_limits<double>::infinity();
+  static constexpr std::array kHealthySamples{kHealthySample, kHealthySample, kHealthySample};
 
-  [[nodiscard]] bool IsDegraded() const { return GetFraction() < 1; }
-  [[nodiscard]] std::uint64_t GetSampleBytes() const;
-  [[nodiscard]] double GetProbeBytes() const;
-  [[nodiscard]] Duration GetProbeInterval() const;
-  [[nodiscard]] double ComputeFraction(const Observation& start, const Observation& end) const;
-  [[nodiscard]] bool DetectBacklog(const Observation& observation);
-  void MeasureBacklog(const Observation& observation);
-  void MeasureThroughput(const Observation& observation, bool has_backlog);
+  [[nodiscard]] bool IsDegraded() const { return fraction_ < 1; }
+  [[nodiscard]] double GetMinHealthyRate() const;
+  [[nodiscard]] Duration GetSampleTime() const;
+  [[nodiscard]] double GetProbeBytes(double rate) const;
+  [[nodiscard]] Duration GetProbeInterval(double rate) const;
+  [[nodiscard]] Time GetThroughputDeadline() const;
+  void SetSamples(const std::array<double, 3>& samples);
+  void HandleFinding(const BacklogMeter::Finding& finding);
+  [[nodiscard]] bool DetectBacklog();
+  void MeasureBacklog();
+  void MeasureThroughput(bool has_backlog);
 
-  double nominal_rate_;
-  std::array<double, 3> samples_{1, 1, 1};  // Oldest first.
+  bool is_unlimited_;
+  double reference_rate_;
+  BacklogMeter backlog_meter_;
+  PeakRateMeter peak_meter_;
+  std::array<double, 3> samples_ = kHealthySamples;  // Oldest first.
   Time sample_time_{};
+  double fraction_ = 1;
+  std::optional<double>
+      suspected_rate_;  // Of an unconfirmed finding, until the next TakeProbeBytes.
   Time probe_time_{};
-  TcpCounters latest_counters_;
-  std::optional<Observation> backlog_start_;
-  std::optional<Observation> throughput_start_;
-  Observation queue_check_;  // Its written bytes must be acknowledged by the next check.
+  Time probe_deadline_{};
+  int probe_count_ = 0;  // Since the latest slow backlog.
+  TcpObservation latest_;
+  std::uint64_t written_bytes_ = 0;
+  std::optional<TcpObservation> backlog_start_;
+  Duration longest_silence_{};  // Since `backlog_start_`.
+  std::optional<TcpObservation> throughput_start_;
+  TcpObservation queue_check_;  // Its written bytes must be acknowledged by the next check.
   bool has_network_queue_ = false;
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kFrameTime = std::chrono::milliseconds(1);
 constexpr double kMinFrameBudget = 8 << 10;
 // If the process loses its CPU around the read of the counters, their time is unknown.
 constexpr Duration kMaxReadTime = std::chrono::milliseconds(2);
+// Bounds the system calls of a node that polls.
+constexpr Duration kMinReadInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -31,15 +33,14 @@ TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_
 }
 
 void TcpChannel::JoinGroup(const TcpChannel& node_channel) {
-  is_plane_ = true;
   estimator_.reset();
   group_ = node_channel.group_;
   member_ = &group_->AddMember();
 }
 
-// What a connection measured before it failed, as in a partition, says nothing about the next one.
 void TcpChannel::HandleDisconnection() {
   member_->SetSocket(nullptr);
+  if (estimator_) estimator_->HandleDisconnection();
   ResetMeasurements();
   uses_bbr_ = false;
 }
@@ -47,7 +48,8 @@ void TcpChannel::HandleDisconnection() {
 void TcpChannel::SetNominalRate(double nominal_rate, Time /*now*/) {
   nominal_rate_ = nominal_rate;
   if (kernel_queue_bytes_ != 0)
-    LimitUnsentBytes(connection_.socket.GetDescriptor(), static_cast<int>(kMaxKernelQueueBytes));
+    LimitUnsentBytes(connection_.socket.GetDescriptor(), kDefaultUnsentBytes);
+  if (estimator_) estimator_.emplace(nominal_rate_);
   ResetMeasurements();
 }
 
@@ -55,24 +57,23 @@ void TcpChannel::ResetMeasurements() {
   progress_ = ProgressChecker(nominal_rate_);
   kernel_queue_bytes_ = 0;
   backlog_sample_ = {};
-  if (is_plane_) return;
-  estimator_ = nominal_rate_ > 0 ? std::optional(RateEstimator(nominal_rate_)) : std::nullopt;
-  group_->rate_fraction = 1;
+  if (!estimator_) return;
+  observation_ = {};
+  group_->rate = estimator_->GetRate();
   group_->is_congested = false;
 }
 
 void TcpChannel::Update(Time now) {
   const BufferedSocket& socket = connection_.socket;
   if (!socket.IsOpen()) return;
-  if (nominal_rate_ == 0) {
-    MeasureBacklog();
-    return SelectCongestionControl();
-  }
+  if (nominal_rate_ == 0) MeasureBacklog();
   member_->SetSocket(&socket.GetDescriptor());
   member_->SetWrittenBytes(socket.GetWrittenBytes());
-  if (estimator_ && (group_->HasUnacknowledgedBytes() || now >= estimator_->GetNextDeadline()))
-    MeasureRate();
-  if (estimator_) group_->is_congested = estimator_->IsCongested(now);
+  if (estimator_) {
+    if (now >= observation_.time + kMinReadInterval) MeasureRate(now);
+    group_->rate = estimator_->GetRate();
+    group_->is_congested = estimator_->IsCongested(now);
+  }
   LimitKernelQueue();
   SelectCongestionControl();
 }
@@ -87,15 +88,16 @@ void TcpChannel::SelectCongestionControl() {
     RequestCongestionControl(connection_.socket.GetDescriptor(), prefers_bbr ? "bbr" : "reno");
 }
 
-void TcpChannel::MeasureRate() {
-  Time time;
-  TcpConnectionGroup::Totals totals;
-  do {
-    time = ReadClock();
-    totals = group_->ReadTotals();
-  } while (ReadClock() > time + kMaxReadTime);
-  estimator_->RecordCounters(totals.counters, totals.written_bytes, time);
-  group_->rate_fraction = estimator_->GetFraction();
+void TcpChannel::MeasureRate(Time now) {
+  const bool is_first = std::exchange(observation_.time, now) == Time{};
+  if (is_first || observation_.GetUnacknowledgedBytes() > 0 || group_->HasUnacknowledgedBytes()) {
+    do {
+      const Time time = ReadClock();
+      const TcpConnectionGroup::Totals totals = group_->ReadTotals();
+      observation_ = {time, totals.counters, totals.written_bytes};
+    } while (ReadClock() > observation_.time + kMaxReadTime);
+  }
+  estimator_->RecordObservation(observation_);
 }
 
 // The kernel's busy time also has the round trips of an idle link, so it counts only from a sample
@@ -142,24 +144,31 @@ bool TcpChannel::Send(const Frame& frame, Time now) {
   connection_.has_sent_control_message |= frame.has_control_message;
   connection_.socket.SendParts(frame.parts);
   member_->SetWrittenBytes(connection_.socket.GetWrittenBytes());
-  if (estimator_) estimator_->RecordWrite(now);
+  if (estimator_) estimator_->RecordWrite(frame.size, now);
   return false;
+}
+
+std::size_t TcpChannel::TakeProbeBytes(Time now) {
+  return estimator_ && connection_.socket.IsOpen() ? estimator_->TakeProbeBytes(now) : 0;
 }
 
 Time TcpChannel::GetNextDeadline(std::size_t queued_bytes) const {
   if (queued_bytes > 0 && !connection_.socket.HasOutput()) return Time::zero();
-  return estimator_ ? estimator_->GetNextDeadline() : kNever;
+  if (!estimator_ || !connection_.socket.IsOpen()) return kNever;
+  return std::max(estimator_->GetNextDeadline(), observation_.time + kMinReadInterval);
 }
 
 // Bytes in the kernel cannot be overtaken by control messages or detoured, and do not count in the
 // link's queue depth. So the kernel gets only what keeps the link busy between two rounds.
 void TcpChannel::LimitKernelQueue() {
+  const double rate = GetRate();
+  const double round_bytes =
+      rate / shard_count_ * ConvertToSeconds(is_emulated_ ? kMaxBatchingDelay : kKernelQueueTime);
   const auto byte_count = static_cast<std::size_t>(
-      std::clamp(GetRate() / shard_count_ *
-                     ConvertToSeconds(is_emulated_ ? kMaxBatchingDelay : kKernelQueueTime),
-                 kMinKernelQueueBytes, kMaxKernelQueueBytes));
+      rate == 0 ? 0 : std::clamp(round_bytes, kMinKernelQueueBytes, kMaxKernelQueueBytes));
   if (std::exchange(kernel_queue_bytes_, byte_count) != byte_count) {
-    LimitUnsentBytes(connection_.socket.GetDescriptor(), static_cast<int>(byte_count));
+    LimitUnsentBytes(connection_.socket.GetDescriptor(),
+                     byte_count == 0 ? kDefaultUnsentBytes : static_cast<int>(byte_count));
   }
 }
 

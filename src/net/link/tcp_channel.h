@@ -15,7 +15,7 @@ namespace hulmesh {
 // A TCP connection over a real network, whose rate and backlog come from the kernel.
 class TcpChannel final : public LinkChannel {
  public:
-  // A `nominal_rate` of 0 means unlimited; no rate is then measured. `is_emulated` says that an
+  // A `nominal_rate` of 0 means unlimited. `is_emulated` says that an
   // EmulatedWire limits the rate, so that the network is normally faster. The link has
   // `shard_count` connections for tokens.
   TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated, bool is_cable,
@@ -32,6 +32,8 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] bool DetectFailure(Time now);
   // Passes the progress of all of the link's connections to `monitor`, and its verdict to them.
   void ReportProgress(LinkMonitor& monitor, Port port, Time now);
+  // Returns nullptr for a plane's channel.
+  [[nodiscard]] RateEstimator* GetRateEstimator() { return estimator_ ? &*estimator_ : nullptr; }
 
   void HandleDisconnection() override;
   void Update(Time now) override;
@@ -41,20 +43,24 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] Time GetNextDeadline(std::size_t queued_bytes) const override;
 
   [[nodiscard]] Duration GetBusyTime(std::size_t byte_count) const override {
-    return ComputeTransmitTime(byte_count, GetRate());
+    // The floor keeps the fraction that the LinkMonitor computes at that of the estimator.
+    return ComputeTransmitTime(
+        byte_count,
+        nominal_rate_ == 0 ? 0 : std::max(GetRate(), RateEstimator::kMinFraction * nominal_rate_));
   }
   [[nodiscard]] Duration TakeBacklogTime() override { return std::exchange(backlog_time_, {}); }
-  [[nodiscard]] std::size_t TakeProbeBytes(Time now) override {
-    return estimator_ ? estimator_->TakeProbeBytes(now) : 0;
+  [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
+  [[nodiscard]] bool IsProbing(Time now) const override {
+    return estimator_ && estimator_->IsProbing(now);
   }
   [[nodiscard]] std::uint64_t ReadSentBytes() const override {
     return ReadTcpCounters(connection_.socket.GetDescriptor()).sent_bytes;
   }
 
  private:
-  [[nodiscard]] double GetRate() const { return nominal_rate_ * group_->rate_fraction; }
+  [[nodiscard]] double GetRate() const { return group_->rate; }
   void ResetMeasurements();
-  void MeasureRate();
+  void MeasureRate(Time now);
   void MeasureBacklog();
   void LimitKernelQueue();
   void SelectCongestionControl();
@@ -64,13 +70,14 @@ class TcpChannel final : public LinkChannel {
   bool is_emulated_;
   bool is_cable_;
   int shard_count_;
-  bool is_plane_ = false;
   std::shared_ptr<TcpConnectionGroup> group_ = std::make_shared<TcpConnectionGroup>();
   TcpConnectionGroup::Member* member_ = &group_->AddMember();
   ProgressChecker progress_{nominal_rate_};
-  std::optional<RateEstimator> estimator_;  // Only in the node's channel.
-  std::size_t kernel_queue_bytes_ = 0;      // The limit that the present socket has, or 0.
-  bool uses_bbr_ = false;                   // A new socket uses Reno.
+  std::optional<RateEstimator> estimator_{std::in_place,
+                                          nominal_rate_};  // Only in the node's channel.
+  TcpObservation observation_;                             // The estimator's latest one.
+  std::size_t kernel_queue_bytes_ = 0;  // The limit that the present socket has, or 0.
+  bool uses_bbr_ = false;               // A new socket uses Reno.
   TcpCounters backlog_sample_;
   Duration backlog_time_{};
 };

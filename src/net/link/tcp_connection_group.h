@@ -30,7 +30,8 @@ class TcpConnectionGroup {
     std::atomic<std::uint64_t> written_bytes_ = 0;
   };
 
-  // The cumulative counters never decrease, also when a member's socket is replaced.
+  // The cumulative counters never decrease, also when a member's socket is replaced. The silence is
+  // the shortest of the members with unacknowledged bytes, and ends at the interface's queue.
   struct Totals {
     TcpCounters counters;
     std::uint64_t written_bytes = 0;
@@ -42,7 +43,7 @@ class TcpConnectionGroup {
   [[nodiscard]] bool HasUnacknowledgedBytes();
   [[nodiscard]] Totals ReadTotals();
 
-  std::atomic<double> rate_fraction = 1;  // Both as in RateEstimator.
+  std::atomic<double> rate = 0;  // Both as in RateEstimator.
   std::atomic<bool> is_congested = false;
   std::atomic<bool> has_stalled = false;
   std::atomic<bool> has_slow_backlog = false;

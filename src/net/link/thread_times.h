@@ -1,5 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
+
 #include "base/types.h"
 #include "io/file_descriptor.h"
 
@@ -20,5 +24,9 @@ class ThreadTimeReader {
  private:
   FileDescriptor statistics_file_;
 };
+
+// Returns the CPU time of the main thread of the process `pid`, if that runs or waits for a CPU and
+// /proc tells so.
+[[nodiscard]] std::optional<Duration> ReadCpuTimeIfRunnable(pid_t pid);
 
 }  // namespace hulmesh

@@ -120,14 +120,19 @@ void BackupSource::BeginEpoch() {
   }
 }
 
-void BackupSource::AvoidHolders(const MachineSet& machines) {
-  if (std::exchange(avoided_holders_, machines) == machines || !is_active_) return;
+void BackupSource::AvoidHolders(const MachineSet& machines, std::vector<LinkId> links) {
+  if (machines == avoided_holders_ && links == avoided_links_) return;
+  avoided_holders_ = machines;
+  avoided_links_ = std::move(links);
+  if (!is_active_) return;
   for (auto& [call, backup] : backups_) {
     if (backup.is_abandoned || backup.is_awaiting_space) continue;
     std::vector<MachineId> holders;
     for (const Holder& holder : backup.holders) {
-      if (holder.state == HolderState::kConfirmed || !machines.Contains(holder.machine))
+      if (holder.state == HolderState::kConfirmed ||
+          (!machines.Contains(holder.machine) && !HasAvoidedLink(holder.path_links))) {
         holders.push_back(holder.machine);
+      }
     }
     if (holders.size() == backup.holders.size()) continue;
     const std::vector<MachineId> candidates = SortNearbyCandidates(backup);
@@ -312,8 +317,7 @@ void BackupSource::AppendRow(const CallId& call, const StoredRow& row, const Bac
       if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
     } else {
       UseWindow(holder, kRowRecordHeadBytes + row.bytes.size());
-      SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
-                   FindPath(paths, holder.machine));
+      SendToHolder(backup, holder.machine, message, backup.HasAllRows(), TakePath(paths, holder));
     }
   }
 }
@@ -529,15 +533,25 @@ void BackupSource::CancelHolders(Backup& backup) {
   }
 }
 
-std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId holder) const {
+std::span<const Port> BackupSource::TakePath(const BackupPaths& paths, Holder& holder) {
+  thread_local std::vector<LinkId> links;
   for (const std::vector<Port>& path : paths) {
+    links.clear();
     MachineId machine = peers_.GetMachine();
-    for (const Port port : path) {
-      machine = config_.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    for (const Port port : path)
+      machine = config_.topology.GetEndpoint(links.emplace_back(MakeLinkId(machine, port))).machine;
+    if (machine != holder.machine || HasAvoidedLink(links)) continue;
+    for (const LinkId link : links) {
+      if (std::ranges::count(holder.path_links, link) == 0) holder.path_links.push_back(link);
     }
-    if (machine == holder) return path;
+    return path;
   }
   return {};
+}
+
+bool BackupSource::HasAvoidedLink(std::span<const LinkId> links) const {
+  return std::ranges::any_of(
+      links, [&](LinkId link) { return std::ranges::binary_search(avoided_links_, link); });
 }
 
 bool BackupSource::IsNextCall(const CallId& call) const {
@@ -618,9 +632,9 @@ void BackupSource::UseWindow(Holder& holder, std::uint64_t byte_count) {
 void BackupSource::SendRow(Backup& backup, Holder& holder, const BackupRows::Row& row) {
   if (ContainsToken(holder.token_bitmap, row.fields.row.token_index)) return;
   UseWindow(holder, kRowRecordHeadBytes + row.fields.row.bytes.size());
-  SendToHolder(backup, holder.machine, row.message, false,
-               row.epoch == peers_.GetEpoch() ? FindPath(row.paths, holder.machine)
-                                              : std::span<const Port>());
+  SendToHolder(
+      backup, holder.machine, row.message, false,
+      row.epoch == peers_.GetEpoch() ? TakePath(row.paths, holder) : std::span<const Port>());
 }
 
 void BackupSource::SendBlockRow(Backup& backup, Holder& holder, const StoredRow& row) {
@@ -647,7 +661,7 @@ void BackupSource::SendBlock(Backup& backup, Holder& holder, BackupRows::Block& 
                             block.rows->GetRows().front().token_index};
   if (is_local) return local_holder_.HandleBlock(machine, message);
   UseWindow(holder, block.rows->GetRecords().size());
-  environment_.SendBackupBlock(block.shard_index, machine, FindPath(block.paths, machine), message);
+  environment_.SendBackupBlock(block.shard_index, machine, TakePath(block.paths, holder), message);
 }
 
 void BackupSource::SendMissingRows(Backup& backup, Holder& holder, ByteView token_bitmap) {

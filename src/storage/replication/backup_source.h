@@ -39,7 +39,7 @@ class BackupSource {
   // Has the requirements of BackupHolder::BeginEpoch. Nothing is sent before it.
   void BeginEpoch();
   // Has the contract of ResultStore::AvoidHolders.
-  void AvoidHolders(const MachineSet& machines);
+  void AvoidHolders(const MachineSet& machines, std::vector<LinkId> links);
   void HandleOutcome(const Outcome& outcome);
   void HandleRegistryChanged();
   void HandleReply(MachineId sender, const BackupReply& reply);
@@ -75,6 +75,7 @@ class BackupSource {
     std::vector<BackupResendRequest> resend_requests;  // Unserved ones imply `unsent_rows`.
     Bytes token_bitmap;              // Of the rows that it had at its latest kAccepted.
     std::uint64_t excess_bytes = 0;  // Of the rows that it got beyond a full window.
+    std::vector<LinkId> path_links;  // Of the paths that routes have chosen for its rows.
 
     [[nodiscard]] Duration GetTotalWait() const { return previous_wait + sync_wait; }
   };
@@ -149,7 +150,10 @@ class BackupSource {
   void CancelHolders(Backup& backup);
   void FailBackup(Backup& backup, Failure failure);
   void FailWithoutHolders(Backup& backup);
-  [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
+  // Returns the one of `paths` for the next row of `holder` and records its links, or else an empty
+  // one, which selects the shortest.
+  [[nodiscard]] std::span<const Port> TakePath(const BackupPaths& paths, Holder& holder);
+  [[nodiscard]] bool HasAvoidedLink(std::span<const LinkId> links) const;
   // True if no earlier call of its job is undecided, so that the caller probably waits for it.
   [[nodiscard]] bool IsNextCall(const CallId& call) const;
   void AnnounceBackup(const Backup& backup, MachineId holder);
@@ -192,6 +196,7 @@ class BackupSource {
   const std::vector<MachineId> small_copy_holders_;
   const std::vector<MachineId> all_candidates_;
   MachineSet avoided_holders_;
+  std::vector<LinkId> avoided_links_;
   bool is_active_ = false;
   std::uint32_t next_attempt_;
   std::map<CallId, Backup> backups_;

@@ -101,7 +101,9 @@ class ReplicatedResultStore final : public ResultStore {
     ActivateEpoch();
   }
 
-  void AvoidHolders(const MachineSet& machines) override { source_.AvoidHolders(machines); }
+  void AvoidHolders(const MachineSet& machines, std::vector<LinkId> links) override {
+    source_.AvoidHolders(machines, std::move(links));
+  }
   void RequestSync(const CallId& call) override { holder_.RequestSync(call); }
 
   void HandleMessage(MachineId sender, ByteView message) override {

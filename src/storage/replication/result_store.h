@@ -38,9 +38,10 @@ class ResultStore : public ResultWriter {
                           const MachineSet& members) = 0;
   // This machine is no longer a member; until the next BeginEpoch, it sends only direct responses.
   virtual void LeaveEpoch() = 0;
-  // These machines seem not to answer. Unconfirmed backups get other holders beside them, and new
-  // ones use them last.
-  virtual void AvoidHolders(const MachineSet& machines) = 0;
+  // `machines` and the ascending `links` seem not to deliver. Unconfirmed backups get other holders
+  // beside those machines, and beside the holders whose rows have taken those links. New backups
+  // use the machines last, and new rows avoid the links.
+  virtual void AvoidHolders(const MachineSet& machines, std::vector<LinkId> links) = 0;
   // Called for outcomes in ascending order, after the registry has them. Some may be skipped.
   virtual void HandleOutcome(const Outcome& outcome) = 0;
   virtual void HandleRegistryChanged() = 0;

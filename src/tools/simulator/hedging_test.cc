@@ -218,6 +218,70 @@ TEST_P(PositionTest, AcknowledgementsAvoidACutLinkOfTheSpanningTree) {
   EXPECT_LT(GetLongestStep(), kMaxHedgedStep);
 }
 
+// One of the machine's other links is the first of the tunnel around its slow one.
+TEST_P(PositionTest, AcknowledgementsAvoidATunnelThroughACutLink) {
+  const Topology& topology = setup_.config.topology;
+  const PathTree tree(topology, std::vector<std::uint8_t>(topology.GetLinkIdCount(), 1), 0);
+  const LinkId slow_link = MakeLinkId(machine_, tree.GetParentPort(machine_));
+  run_->cluster.GetNetwork().SetFraction(slow_link, 0.2);
+  RunFor(500ms);
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (port == GetPort(slow_link)) continue;
+    CutLink(200ms, /*cuts_both_directions=*/true, MakeLinkId(machine_, port));
+    RunFor(100ms);
+  }
+  EXPECT_LT(GetLongestStep(), 2 * kMaxHedgedStep);
+  run_->cluster.GetNetwork().SetFraction(slow_link, 1);
+}
+
+// A single rank, whose batches are large enough for prices to spread its backups.
+class SingleRankHedgingTest : public HedgingTestBase {
+ protected:
+  static constexpr MachineId kRank = 5;
+
+  static RandomSetup MakeSingleRankSetup() {
+    RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+    setup.config.topology = MakeTorus({4, 4, 1});
+    setup.config.expert_count = 16;
+    setup.config.placement = MakeDefaultPlacement(setup.config.topology, 16, 2);
+    setup.max_token_count = 48;
+    setup.groups = {{MachineSet(std::span(&kRank, 1))}};
+    setup.processes = {{{kRank}, 0}};
+    return setup;
+  }
+  // Returns the longest time from a submission to its outcome while the machines around the rank
+  // pause in turn.
+  Duration MeasureStepsDuringPauses(Duration interval) {
+    Duration longest_step{};
+    run_->checker.on_entry = [&](const LogEntry& entry) {
+      if (const auto* decision = std::get_if<CallDecided>(&entry)) {
+        longest_step = std::max<Duration>(
+            longest_step, std::chrono::microseconds(decision->outcome.timing.total));
+      }
+    };
+    for (const MachineId machine : {1, 2, 4, 6, 7, 9, 10}) {
+      RunFor(interval);
+      PauseTarget(500ms, machine);
+    }
+    RunFor(interval);
+    run_->checker.on_entry = nullptr;
+    return longest_step;
+  }
+};
+
+TEST_F(SingleRankHedgingTest, BackupsAvoidAPausedRelay) {
+  StartRun(MakeSingleRankSetup());
+  EXPECT_LT(MeasureStepsDuringPauses(300ms), 2 * kMaxHedgedStep);
+}
+
+TEST_F(SingleRankHedgingTest, IdleTimeBetweenStepsDoesNotDelayHedges) {
+  RandomSetup setup = MakeSingleRankSetup();
+  setup.max_token_count = 8;
+  setup.processes[0].caller.max_think_time = 600ms;
+  StartRun(std::move(setup));
+  EXPECT_LT(MeasureStepsDuringPauses(2s), 2 * kMaxHedgedStep);
+}
+
 // Hosts of a two-call step are ranks, so `kTarget` only relays tokens.
 class TwoCallHedgingTest : public HedgingTestBase {
  protected:
