@@ -207,6 +207,7 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
     RequireOpen();
     session.AddCall(step, now);
   });
+  if (step->padding) connections_.WritePadding(step->padding);
   return step;
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 // The window bounds a node's memory, and that of this many nodes bounds the client's.
 constexpr std::size_t kWindowRankCount = 16;
-// More zeros would delay the experts of an I/O thread, or a holder of the session's lock, too long.
+// A step that ends early has the rest of its zeros written under the session's lock.
 constexpr std::size_t kMaxDeferredPaddingBytes = 64 << 20;
 
 template <typename Element>
@@ -40,7 +40,7 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
   const std::shared_ptr<void> output_storage = group.memory_pool->Allocate(2 * element_count);
   std::span unassigned(static_cast<std::uint16_t*>(output_storage.get()), element_count);
   std::size_t max_row_count = 0;
-  std::size_t padding_count = 0;
+  std::vector<std::span<std::uint16_t>> padding_regions;
   std::size_t row_count = 0;
   rank_steps.resize(ordered.size());
   for (std::size_t index = 0; index < ordered.size(); ++index) {
@@ -59,13 +59,13 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
     }
     rank.routed_tokens = ListRoutedTokens<ExpertId>(rank.expert_ids, settings.top_k);
     if (rank.routed_tokens.empty()) rank.rows = rank.scales = {};
-    if (rank.routed_tokens.size() < batch.token_count)
-      rank.padding = std::make_shared<PaddingWriter>(rank.results.MarkPadding(rank.routed_tokens));
+    std::ranges::copy(rank.results.MarkPadding(rank.routed_tokens),
+                      std::back_inserter(padding_regions));
     max_row_count = std::max(max_row_count, rank.routed_tokens.size());
     row_count += rank.routed_tokens.size();
-    padding_count += batch.token_count - rank.routed_tokens.size();
   }
-  if (padding_count * 2 * hidden_size > kMaxDeferredPaddingBytes) FinishPadding();
+  if (!padding_regions.empty()) padding = std::make_shared<PaddingWriter>(padding_regions);
+  if (padding && padding->GetByteCount() > kMaxDeferredPaddingBytes) padding->Finish();
   description.byte_count = std::max(max_row_count, row_count / kWindowRankCount) *
                            (settings.GetRowBytes(dtype) + 2 * hidden_size);
   allow_refused = options.allow_refused;
@@ -73,12 +73,6 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
   has_storage = storage != nullptr;
   on_event = options.on_event;
   if (options.on_progress) progress.emplace(options.on_progress, row_count);
-}
-
-void ClientStep::FinishPadding() const {
-  for (const RankStep& rank : rank_steps) {
-    if (rank.padding) rank.padding->WriteZeros();
-  }
 }
 
 StepResult ClientStep::MakeResult(const GroupDescription& group) const {

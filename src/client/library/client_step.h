@@ -45,7 +45,6 @@ struct RankStep {
   std::vector<ExpertId> expert_ids;
   std::vector<float> weights;
   ResultAssembler results;
-  std::shared_ptr<PaddingWriter> padding;  // Constant after the step has been queued; may be null.
 
   // The epoch of the clock means that the event has not occurred.
   TimePoint upload_end;
@@ -87,7 +86,9 @@ class ClientStep final : public ClientCall {
   void AssignBatches(const GroupDescription& group, std::span<const TokenBatch> batches,
                      const StepOptions& options);
   // Must precede the release of the outputs' memory.
-  void FinishPadding() const;
+  void FinishPadding() const {
+    if (padding) padding->Finish();
+  }
   // Requires `has_outputs` and no `error`. The result is the early one unless `is_complete`.
   [[nodiscard]] StepResult MakeResult(const GroupDescription& group) const;
   [[nodiscard]] bool HasRefusals() const;
@@ -102,7 +103,8 @@ class ClientStep final : public ClientCall {
   bool has_storage = false;
   std::uint64_t calling_thread = GetThreadSerial();
   std::optional<ProgressReporter> progress;
-  std::vector<RankStep> rank_steps;  // In the order of the client's ranks.
+  std::shared_ptr<PaddingWriter> padding;  // Null if the step has none.
+  std::vector<RankStep> rank_steps;        // In the order of the client's ranks.
 
   // Guarded like the session.
   std::shared_ptr<void> storage;

@@ -119,7 +119,26 @@ void ConnectionPool::Stop() {
 void ConnectionPool::StartWriting(std::span<const std::size_t> indexes) {
   if (indexes.size() > kMaxDirectWriteCount) return WakeLoops();
   for (const std::size_t index : indexes) connections_[index]->StartWriting();
-  for (const std::size_t index : indexes) connections_[index]->WritePadding();
+}
+
+void ConnectionPool::WritePadding(const std::shared_ptr<PaddingWriter>& padding) {
+  {
+    const std::lock_guard lock(padding_mutex_);
+    padding_ = padding;
+  }
+  ++padding_caller_count_;
+  // The calling thread may share its CPU with a polling one, which has the step's tokens.
+  while (padding->WriteChunk()) {
+    if (IsPolling()) std::this_thread::yield();
+  }
+  --padding_caller_count_;
+}
+
+void ConnectionPool::WritePaddingChunk() {
+  std::unique_lock lock(padding_mutex_);
+  const std::shared_ptr<PaddingWriter> padding = padding_;
+  lock.unlock();
+  padding->WriteChunk();
 }
 
 void ConnectionPool::WakeLoops() {
@@ -139,7 +158,6 @@ ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connect
 void ConnectionPool::WriteOutput(EventLoop& loop) {
   if (!loop.has_output || !loop.has_output.exchange(false)) return;
   for (RankConnection* connection : loop.connections) connection->StartWriting();
-  for (RankConnection* connection : loop.connections) connection->WritePadding();
 }
 
 ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {
@@ -202,10 +220,12 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
   loop.poller.SetLayout(layout);
   const auto has_work = [&](Time /*now*/) {
     if (loop.needs_wakeups) loop.needs_wakeups = false;
-    return loop.has_output || stop.stop_requested() ||
-           std::ranges::any_of(loop.connections, [](RankConnection* connection) {
-             return connection->CheckInput(/*needs_wakeups=*/false);
-           });
+    const bool is_due = loop.has_output || stop.stop_requested() ||
+                        std::ranges::any_of(loop.connections, [](RankConnection* connection) {
+                          return connection->CheckInput(/*needs_wakeups=*/false);
+                        });
+    if (!is_due && padding_caller_count_ > 0) WritePaddingChunk();
+    return is_due;
   };
   loop.poller.FinishRound(0, /*expects_input=*/true, ReadClock());
   if (!loop.poller.IsPolling(ReadClock())) return;

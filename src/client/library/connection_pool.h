@@ -42,9 +42,11 @@ class ConnectionPool {
   [[nodiscard]] bool IsPolling() const { return polling_thread_count_ > 0; }
   void Start();
   void Stop();
-  // Calls StartWriting and WritePadding on the connections in `indexes`, or has their threads do so
-  // if they are many.
+  // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
+  // many.
   void StartWriting(std::span<const std::size_t> indexes);
+  // Returns when all chunks of `padding` are taken. Polling threads without input take some.
+  void WritePadding(const std::shared_ptr<PaddingWriter>& padding);
 
   [[nodiscard]] RankConnection& operator[](std::size_t rank_index) {
     return *connections_[rank_index];
@@ -81,6 +83,7 @@ class ConnectionPool {
   static void WriteOutput(EventLoop& loop);
   void CallTask(const std::stop_token& stop, EventLoop& loop);
   void PollConnections(const std::stop_token& stop, EventLoop& loop, const PollingLayout& layout);
+  void WritePaddingChunk();
   void WakeLoops();
   void RunLoopThread(const std::stop_token& stop, EventLoop& loop);
   void RunTaskThread(const std::stop_token& stop);
@@ -92,6 +95,9 @@ class ConnectionPool {
   std::atomic<std::uint32_t> task_request_count_ = 0;
   std::atomic<bool> is_computing_ = false;
   std::atomic<int> polling_thread_count_ = 0;
+  std::atomic<int> padding_caller_count_ = 0;  // Of WritePadding.
+  AdaptiveMutex padding_mutex_;                // Guards the next.
+  std::shared_ptr<PaddingWriter> padding_;     // Of the latest such call.
   FileDescriptor stop_event_;
   std::vector<std::jthread> threads_;
   std::vector<std::unique_ptr<RankConnection>> connections_;

@@ -124,7 +124,7 @@ class ExpertService {
   AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
-  JobId latest_job_ = 0;                 
+  JobId latest_job_ = 0;
   std::uint64_t job_change_count_ = 0;
   std::uint64_t batch_count_ = 0;
   std::vector<std::uint64_t> running_batch_numbers_;  // Ascending.

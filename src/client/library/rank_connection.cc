@@ -76,7 +76,6 @@ void RankConnection::CloseSocket() {
   reply_batches_.clear();
   uploads_.clear();
   downloads_.clear();
-  padded_steps_.clear();
   dispatches_.clear();
   expert_requests_.clear();
   has_open_requests_ = false;
@@ -275,7 +274,6 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
   rank.expert_ids = std::move(submit.expert_ids);
   if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
   if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
-  if (rank.padding) padded_steps_.push_back(step);
   if (rank.results.GetMissingCount() == 0) return true;
   downloads_.push_back({submit.index, step});
   return false;
@@ -284,13 +282,6 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
 void RankConnection::StartWriting() {
   const std::lock_guard lock(mutex_);
   if (stream_) Write();
-}
-
-void RankConnection::WritePadding() {
-  std::unique_lock lock(mutex_);
-  const std::vector<StepPointer> steps = std::exchange(padded_steps_, {});
-  lock.unlock();
-  for (const StepPointer& step : steps) step->rank_steps[index_].padding->WriteZeros();
 }
 
 void RankConnection::Write() {

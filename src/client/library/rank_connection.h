@@ -59,8 +59,6 @@ class RankConnection {
   bool QueueSubmit(const StepPointer& step, Submit submit);
   // Writes messages and rows until the shared memory is full; the node then asks for the rest.
   void StartWriting();
-  // Follows StartWriting, and writes the zeros of the submitted steps' padding.
-  void WritePadding();
   [[nodiscard]] bool HasUnsentMessages();
 
   // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged.
@@ -122,7 +120,6 @@ class RankConnection {
   std::deque<std::shared_ptr<ReplyBatch>> reply_batches_;  // Empty unless `stream_` has output.
   std::deque<AttachedStep> uploads_;                       // Those with unsent rows.
   std::deque<AttachedStep> downloads_;                     // Those with missing result rows.
-  std::vector<StepPointer> padded_steps_;                  // For WritePadding.
   std::map<CallIndex, Dispatch> dispatches_;
   std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
   std::vector<ExpertRequests> expert_requests_;         // Those that wait for their ExpertBatchEnd.

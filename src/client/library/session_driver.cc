@@ -298,8 +298,7 @@ void SessionDriver::RunFetch(const FetchTask& task, const std::stop_token& stop)
                    group_.settings.hidden_size,
                    {static_cast<std::uint16_t*>(storage.get()), element_count},
                    storage};
-        PaddingWriter(results.MarkPadding(step.rank_steps[task.rank_index].routed_tokens))
-            .WriteZeros();
+        PaddingWriter(results.MarkPadding(step.rank_steps[task.rank_index].routed_tokens)).Finish();
       }
       if (fetched.reply.client == group_.session.client.id) results.AddMissingRows(fetched.output);
       session.HandleFetchReply(step, task.rank_index, fetched.reply, results.GetDigest());
