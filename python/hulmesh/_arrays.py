@@ -17,6 +17,8 @@ Array: TypeAlias = Any  # A NumPy array or a PyTorch tensor; in this module, on 
 Rows: TypeAlias = Any  # A BF16 Array, or a pair of quantized values and their scales.
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
+_BF16_DTYPES = (np.dtype(np.uint16),)
+_WEIGHT_DTYPES = (np.dtype(np.float32),)
 # By the names of the extension types of ml_dtypes, which JAX uses.
 _EXTENSION_BIT_DTYPES = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}
 # The types, besides uint8, that the values and the scales of a pair may have.
@@ -280,13 +282,31 @@ def _convert_pair(values: Array, scales: Array, hidden_size: int) -> tuple[Any, 
     return rows, _check_matrix(scales, "x scales", len(rows), scale_count)
 
 
+def _is_borrowable(array: Any, dtypes: tuple[np.dtype[Any], ...], shape: tuple[int, int]) -> bool:
+    if type(array) is not np.ndarray or array.shape != shape or array.dtype not in dtypes:
+        return False
+    flags = array.flags
+    return flags.c_contiguous and flags.aligned
+
+
 def borrow_batch(
     rank: int, batch: Any, settings: _native.ClusterSettings
 ) -> "_native.Batch | None":
-    """Returns None unless `batch` has three tensors that the native client can read in place."""
-    if not (isinstance(batch, (tuple, list)) and len(batch) == 3 and is_tensor(batch[0])):
+    """Returns None unless `batch` has three tensors, or three NumPy arrays, that the native client
+    can read in place."""
+    if not (isinstance(batch, (tuple, list)) and len(batch) == 3):
         return None
     x, topk_idx, topk_weights = batch
+    if type(x) is np.ndarray and x.ndim == 2:
+        slot_shape = (len(x), settings.top_k)
+        if (
+            _is_borrowable(x, _BF16_DTYPES, (len(x), settings.hidden_size))
+            and _is_borrowable(topk_idx, _ID_DTYPES, slot_shape)
+            and _is_borrowable(topk_weights, _WEIGHT_DTYPES, slot_shape)
+        ):
+            return rank, len(x), x, None, topk_idx, topk_idx.itemsize, topk_weights
+    if not is_tensor(x):
+        return None
     torch, hidden_size = sys.modules["torch"], settings.hidden_size
     token_count = x.numel() // hidden_size
     slot_shape = (token_count, settings.top_k)
