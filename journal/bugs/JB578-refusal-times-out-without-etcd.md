@@ -14,12 +14,20 @@ A side that cannot record a loss may be the one that is cut off from etcd, and s
 
 ## Fix
 
-Open. A closed connection does not prove that the missing machines are dead, so trusting it would bring the wrong refusal of JB409 back. The timeout names etcd.
+A process that has exited evicts nobody. While its side cannot record a loss, a machine asks the kernel each second whether a missing neighbor on its host still has its abstract socket, and floods the answer.
+A majority whose missing members are all proven dead trusts its epoch. The proof is renewed, so it ends within a second of a restart.
+
+A closed connection was rejected as evidence, since a live process can close it. So was a refused TCP connection, which a firewall can cause.
+
+## What remains
+
+A machine that is paused or cut off, or that has no surviving neighbor on its host, may be alive with a path to etcd. It can then evict the others and get the refused expert, and no message tells that from its death.
+Such steps still time out, and name etcd.
 
 ## Cost
 
-This is a cost of that fix.
+One more field in a link state. A machine in that state is also ready again.
 
 ## Test
 
-None.
+`test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd` in `tests/client/test_non_durable_jobs.py`, and `ExitDetectorTest`, which also requires the wait without a proof.

@@ -81,6 +81,14 @@ FileDescriptor ConnectToAbstractSocket(const std::string& name) {
   return connection;
 }
 
+bool IsAbstractSocketUnused(const std::string& name) {
+  try {
+    return CallWithName(connect, CreateSocket(), '\0' + name) == ECONNREFUSED;
+  } catch (const Error&) {
+    return false;  // This process has no free descriptor.
+  }
+}
+
 void SetSendBufferSize(const FileDescriptor& socket, int size) {
   CheckSystemCall(setsockopt(socket.Get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(size)),
                   "set a send buffer of {} bytes", size);

@@ -22,6 +22,8 @@ namespace hulmesh {
 // namespace can reach. Listening throws IoError if the name is in use.
 [[nodiscard]] FileDescriptor ListenOnAbstractSocket(const std::string& name);
 [[nodiscard]] FileDescriptor ConnectToAbstractSocket(const std::string& name);
+// True only if the kernel confirms that no process listens at `name`. Throws nothing.
+[[nodiscard]] bool IsAbstractSocketUnused(const std::string& name);
 
 // Lets about `size` bytes wait in the kernel, or as many as the system's limit allows.
 void SetSendBufferSize(const FileDescriptor& socket, int size);

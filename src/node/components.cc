@@ -178,6 +178,10 @@ void ControlAdapter::HandleRegistryChanged() {
   node_.placement_monitor.HandleRegistryChanged();
 }
 
+bool ControlAdapter::HasLocalNodeExited(MachineId machine) {
+  return node_.environment.HasLocalNodeExited(machine);
+}
+
 LocalFacts ControlAdapter::GetLocalFacts() const {
   Exchange& exchange = node_.exchange;
   ExpertLoadState load_state = exchange.GetLoadState(node_.state.failing_replicas);

@@ -36,6 +36,7 @@ class ControlAdapter final : public ControlEnvironment {
   void HandleOutcome(const Outcome& outcome) override;
   void HandleRegistryChanged() override;
   [[nodiscard]] LocalFacts GetLocalFacts() const override;
+  [[nodiscard]] bool HasLocalNodeExited(MachineId machine) override;
   void RequestTelemetry(const CallId& call,
                         std::function<void(StepTelemetry)> handle_telemetry) override;
   void AddStatus(ClusterStatus& status) const override;

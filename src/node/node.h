@@ -62,6 +62,8 @@ class NodeEnvironment {
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
   // The same without the limits that apply only to this process.
   [[nodiscard]] virtual std::uint64_t GetSharedMemory() { return GetAvailableMemory(); }
+  // True if `machine` belongs to this host, and certainly has no process.
+  [[nodiscard]] virtual bool HasLocalNodeExited(MachineId /*machine*/) { return false; }
   // Returns whether the planes would get a message without a wake-up, or soon will.
   [[nodiscard]] virtual bool IsPolling() const { return false; }
   // Returns the total time in which the busiest thread has run or waited for a CPU.

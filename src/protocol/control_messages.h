@@ -60,6 +60,7 @@ struct LinkState {
   bool has_full_disk = false;            // It has refused a copy, and still lacks the space.
   bool has_stalled_disk = false;         // A sync of results has not ended for seconds.
   std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
+  std::uint8_t exited_ports = 0;         // Bit p: that neighbor has no process; see ExitDetector.
   std::uint8_t suspected_ports = 0;      // Bit p: that link is still up, but has fallen silent.
   std::uint8_t held_down_ports = 0;      // Bit p: its cable keeps failing; see LinkDamper.
   std::uint8_t probation_ports = 0;      // Bit p: its connections keep ending; see LinkDamper.
@@ -82,9 +83,9 @@ struct LinkState {
   // LinkStateDatabase relies on the order of the first four.
   HULMESH_FIELDS(machine, incarnation, version, sessions, has_resigned, has_available_worker,
                  has_busy_worker, has_awaited_worker, has_unresponsive_worker, has_failing_experts,
-                 has_full_disk, has_stalled_disk, silent_ports, suspected_ports, held_down_ports,
-                 probation_ports, unresponsive_ports, slow_backlog_ports, capacities,
-                 forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
+                 has_full_disk, has_stalled_disk, silent_ports, exited_ports, suspected_ports,
+                 held_down_ports, probation_ports, unresponsive_ports, slow_backlog_ports,
+                 capacities, forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
                  has_probation_worker, failing_experts, delayed_ports, backlog_rates)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {

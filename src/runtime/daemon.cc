@@ -16,6 +16,7 @@
 #include "io/runnable_time.h"
 #include "io/splice_sender.h"
 #include "io/yielding_poller.h"
+#include "net/link/link_connector.h"
 #include "net/link/link_fault.h"
 #include "net/link/link_set.h"
 #include "node/node.h"
@@ -205,6 +206,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
   void SendDirectResponse(std::uint64_t request_id, ByteView message) override {
     links_.GetDirectServer().SendResponse(request_id, message, ReadClock());
+  }
+  bool HasLocalNodeExited(MachineId machine) override {
+    return IsLocalMachine(config_, deployment_, machine) &&
+           IsLocalNodeAbsent(deployment_.GetNodeAddress(config_, machine));
   }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
   std::uint64_t GetSharedMemory() override { return MeasureSharedMemory(); }

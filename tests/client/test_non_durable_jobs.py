@@ -3,6 +3,7 @@
 import contextlib
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -88,6 +89,23 @@ def test_job_goes_on_without_etcd():
             exchange_and_check(client, seed)
         for _ in range(2100):  # More than a node holds of one job.
             client.exchange({})
+
+
+def test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd():
+    flags = {"experts": 2, "top_k": 1, "expert_mode": "client", "placement": [0, 1] + [-1] * 4}
+    with (
+        start_small_cluster("6x1x1", allow_faults=True, **flags) as cluster,
+        cluster.connect([0], durable=False, expert_fn=run_scaling_expert) as client,
+    ):
+        batches = make_batches(client, 8)
+        client.exchange(batches, allow_refused=True)
+        for member in range(2):
+            cluster.inject_fault("kill", etcd_member=member)
+        cluster.inject_fault("kill", machine=3)
+        end_time = time.monotonic() + 5  # The root resigns after 3 s.
+        while time.monotonic() < end_time:
+            result = client.exchange(batches, allow_refused=True, timeout=30)
+            assert_refuses_only(result[0], batches[0], [1], expert_fn=run_scaling_expert)
 
 
 def test_dead_machine_loses_its_rank_and_refuses_its_experts_until_it_returns():

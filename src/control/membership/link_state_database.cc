@@ -239,6 +239,18 @@ void LinkStateDatabase::SendUpdates(Port port, const std::function<void(ByteView
   if (!message.empty()) send_message(message);
 }
 
+MachineSet LinkStateDatabase::FindExitedMachines(const MachineSet& reporters) const {
+  MachineSet machines;
+  for (const MachineId reporter : reporters.ToVector()) {
+    for (Port port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(reporter, port);
+      if (((GetDetails(reporter).exited_ports >> port) & 1U) != 0 && topology_.HasLink(link))
+        machines.Insert(topology_.GetEndpoint(link).machine);
+    }
+  }
+  return machines;
+}
+
 MachineSet LinkStateDatabase::SelectMachines(const MachineSet& machines,
                                              bool LinkState::*flag) const {
   MachineSet selected;

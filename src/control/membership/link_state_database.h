@@ -51,6 +51,8 @@ class LinkStateDatabase {
   [[nodiscard]] MachineSet FindResignedMachines(const MachineSet& machines) const {
     return SelectMachines(machines, &LinkState::has_resigned);
   }
+  // Returns the machines that any of `reporters` has in LinkState::exited_ports.
+  [[nodiscard]] MachineSet FindExitedMachines(const MachineSet& reporters) const;
   [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   [[nodiscard]] MachineSet FindUnresponsiveWorkers(const MachineSet& machines) const;
   [[nodiscard]] ReplicaSet FindFailingReplicas(const MachineSet& machines) const;

@@ -32,12 +32,15 @@ struct ClusterState {
   // True for a member whose registry has reached its epoch.
   [[nodiscard]] bool IsServing() const { return is_member && registry.epoch == record.epoch; }
   // True if members are out of reach, and may have continued without this machine: it reaches no
-  // majority of them, or its side has failed to record their loss in etcd.
+  // majority of them, or its side has failed to record their loss in etcd, and has no
+  // proof that their processes have exited.
   [[nodiscard]] bool MayBeEvicted() const {
     if (link_states.HasAllLinks()) return false;
     const MachineSet members = link_states.FindComponent() & view.members;
-    return members != view.members && (2 * members.GetCount() <= view.members.GetCount() ||
-                                       !link_states.FindResignedMachines(members).IsEmpty());
+    if (members == view.members) return false;
+    return 2 * members.GetCount() <= view.members.GetCount() ||
+           (!link_states.FindResignedMachines(members).IsEmpty() &&
+            !(view.members - members).IsSubsetOf(link_states.FindExitedMachines(members)));
   }
   // False while no root would confirm what this machine answers from its epoch: see
   // `confirmation_time`. A pause that the control plane has not seen yet counts too.

@@ -57,6 +57,8 @@ class ControlEnvironment {
   virtual void HandleRegistryChanged() = 0;
 
   [[nodiscard]] virtual LocalFacts GetLocalFacts() const = 0;
+  // As in NodeEnvironment.
+  [[nodiscard]] virtual bool HasLocalNodeExited(MachineId machine) = 0;
   // Calls the handler, at once or later, with this machine's part in a committed call. It precedes
   // the call's HandleOutcome.
   virtual void RequestTelemetry(const CallId& call,

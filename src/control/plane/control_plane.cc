@@ -399,7 +399,8 @@ void ControlPlane::Poll() {
   if (now_ >= worker_event_time_) RecordWorkerChanges();
   RequestDrainChanges();
   leadership_.Poll(facts);
-  flooder_.PublishLocalState(leadership_.HasResigned(), facts);
+  flooder_.PublishLocalState(leadership_.HasResigned(), exit_detector_.UpdateExitedPorts(now_),
+                             facts);
   telemetry_.SetComputeLoad(facts.compute_load);
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
   if (std::exchange(link_change_count_, change_count) != change_count) {

@@ -2,6 +2,7 @@
 
 #include "control/commit/outcome_lookup.h"
 #include "control/commit/placement_coordinator.h"
+#include "control/plane/exit_detector.h"
 #include "control/plane/leadership.h"
 #include "control/plane/link_state_flooder.h"
 #include "control/plane/request_forwarder.h"
@@ -98,6 +99,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipEnvironment {
   const Time& now_;
   const LogLimits limits_;
   LinkStateFlooder flooder_;
+  ExitDetector exit_detector_{state_, environment_};
   ControlChannel channel_;
   LogFollower follower_;
   OutcomeLookup lookup_;

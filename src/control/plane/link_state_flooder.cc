@@ -79,7 +79,8 @@ void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
   }
 }
 
-void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
+void LinkStateFlooder::PublishLocalState(bool has_resigned, std::uint8_t exited_ports,
+                                         const LocalFacts& facts) {
   losses_.RecordClosedLinks();
   prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call, facts.call_event_count);
   const bool may_report_worker =
@@ -94,6 +95,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .has_full_disk = facts.has_full_disk,
                   .has_stalled_disk = facts.has_stalled_disk,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
+                  .exited_ports = exited_ports,
                   .unresponsive_ports = prober_.GetUnresponsivePorts(),
                   .delayed_ports = state_.link_states.GetState(state_.machine).delayed_ports,
                   .forwarding_capacity = monitor_.GetForwardingCapacity(),

@@ -43,7 +43,7 @@ class LinkStateFlooder {
     return announcer_.HandleAnnouncement(port, std::move(announcement));
   }
   // Takes the flags of this machine's link state; the monitor has the rest.
-  void PublishLocalState(bool has_resigned, const LocalFacts& facts);
+  void PublishLocalState(bool has_resigned, std::uint8_t exited_ports, const LocalFacts& facts);
 
   // Sends the link states that the neighbors lack, and then the epoch.
   void Flood();

@@ -122,6 +122,24 @@ TEST_F(MembershipTest, SidesDoNotAlternateIfTheLargerOneIsMostlyDrained) {
   EXPECT_EQ(ReadHead().epoch, epoch);
 }
 
+TEST(ExitDetectorTest, MajorityWithoutEtcdTrustsItsEpochOnlyWhileTheMissingProcessesAreProvenDead) {
+  for (const bool has_one_host : {false, true}) {
+    TestCluster cluster(MakeTorus({6, 1, 1}));
+    cluster.has_one_host = has_one_host;
+    cluster.StartAllMachines();
+    ASSERT_TRUE(cluster.RunUntilSettled());
+    const ClusterState& state = cluster.machines[0]->state;
+    cluster.is_store_reachable = false;
+    cluster.StopMachine(3);
+    cluster.RunFor(20s);
+    EXPECT_EQ(state.IsEpochConfirmed(cluster.now), has_one_host);
+    cluster.StartMachine(3);
+    for (const MachineId id : {2, 3}) cluster.CutLink(MakeLinkId(id, 0));
+    cluster.RunFor(1500ms);
+    EXPECT_FALSE(state.IsEpochConfirmed(cluster.now));
+  }
+}
+
 TEST(DrainedMachinesTest, RestartedMajorityTakesOverOnlyFromDeadMembers) {
   TestCluster cluster(MakeTorus({9, 1, 1}));
   cluster.StartAllMachines();

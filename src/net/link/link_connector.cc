@@ -72,6 +72,10 @@ FileDescriptor ConnectToLocalNode(const TcpAddress& address, const ClusterConfig
   return descriptor;
 }
 
+bool IsLocalNodeAbsent(const TcpAddress& address) {
+  return IsAbstractSocketUnused(MakeLocalSocketName(address));
+}
+
 // A socket accepts the greeting as soon as it is connected.
 Time LinkConnector::Attempt::GetDeadline() const {
   return start_time + (socket.HasOutput() ? kConnectTimeout : kHandshakeTimeout);

@@ -21,6 +21,9 @@ inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 [[nodiscard]] FileDescriptor ConnectToLocalNode(const TcpAddress& address,
                                                 const ClusterConfig& config);
 
+// True if no node of this host has `address`. A paused one still has it.
+[[nodiscard]] bool IsLocalNodeAbsent(const TcpAddress& address);
+
 // Returns the ClusterIdentity::link_digests of a port with `addresses`.
 [[nodiscard]] std::uint64_t ComputeLinkDigest(const ClusterConfig& config,
                                               const std::optional<LinkAddresses>& addresses);

@@ -233,6 +233,12 @@ std::uint64_t SimulatedProcess::GetAvailableMemory() {
              : cluster_.GetOptions().available_memory_bytes;
 }
 
+bool SimulatedProcess::HasLocalNodeExited(MachineId machine) {
+  const auto& hosts = cluster_.GetConfig().host_indexes;
+  return (hosts.empty() || hosts[machine] == hosts[machine_]) &&
+         cluster_.FindProcess(machine) == nullptr;
+}
+
 Duration SimulatedProcess::GetWallClockTime() { return scheduler_.GetTime(); }
 
 void SimulatedProcess::DeliverInput(Time time, Scheduler::Action input) {

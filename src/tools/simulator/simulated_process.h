@@ -84,6 +84,7 @@ class SimulatedProcess final : public NodeEnvironment,
   void SendDirectResponse(std::uint64_t request_id, ByteView message) override;
   void Log(LogLevel level, std::string_view message) override;
   std::uint64_t GetAvailableMemory() override;
+  [[nodiscard]] bool HasLocalNodeExited(MachineId machine) override;
   Duration GetWallClockTime() override;
 
   void DeliverInput(Time time, Scheduler::Action input);

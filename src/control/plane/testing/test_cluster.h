@@ -50,6 +50,9 @@ class TestCluster {
     void HandleOutcome(const Outcome& outcome) override { applied_steps.push_back(outcome.step); }
     void HandleRegistryChanged() override {}
     [[nodiscard]] LocalFacts GetLocalFacts() const override { return facts; }
+    [[nodiscard]] bool HasLocalNodeExited(MachineId machine) override {
+      return cluster.has_one_host && cluster.machines[machine] == nullptr;
+    }
     void RequestTelemetry(const CallId& call,
                           std::function<void(StepTelemetry)> handle_telemetry) override {
       handle_telemetry({{LinkLoad{100 * call.index + state.machine}}, {{0, 1}}});
@@ -181,6 +184,7 @@ class TestCluster {
   int steps_per_batch = 1;
 
   // Faults.
+  bool has_one_host = false;  // Its machines see which processes have exited.
   bool is_store_reachable = true;
   MachineSet machines_without_store;
   int lost_response_count = 0;  // The next transactions apply, but their answers are lost.
