@@ -32,6 +32,17 @@ void LayerDemand::AddSamples(std::span<const SampleGroup> groups) {
   }
 }
 
+void LayerDemand::ReplaceSamples(std::span<const SampleGroup> groups) {
+  for (const SampleGroup& group : groups) {
+    for (const SourceSample& sample : group.samples) {
+      const auto found = sources_.find({group.model_hash, sample.source});
+      if (found == sources_.end()) continue;
+      found->second.sample = sample;
+      found->second.is_replaced = true;
+    }
+  }
+}
+
 void LayerDemand::ExpireIdleSources() {
   for (auto& [key, source] : sources_)
     source.idle_round_count += source.round_token_count == 0 ? 1 : 0;
@@ -47,7 +58,7 @@ std::vector<LayerDemand::Part> LayerDemand::ListParts(const MachineSet& members)
     if (!members.Contains(source.sample.source)) continue;
     token_counts.push_back(source.sample.mean_token_count);
     parts.push_back({&source.sample, source.avoided_hosts.get(), token_counts.back(),
-                     source.round_token_count});
+                     source.round_token_count, source.is_replaced});
   }
   if (parts.empty()) return parts;
   const auto quartile = token_counts.begin() + (std::ssize(token_counts) - 1) * 3 / 4;
@@ -57,7 +68,7 @@ std::vector<LayerDemand::Part> LayerDemand::ListParts(const MachineSet& members)
   return parts;
 }
 
-bool LayerDemand::IsRoundTypical(std::span<const Part> parts) {
+bool LayerDemand::HasTypicalSources(std::span<const Part> parts) {
   double token_count = 0;
   double round_token_count = 0;
   for (const Part& part : parts) {

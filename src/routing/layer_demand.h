@@ -18,18 +18,22 @@ class LayerDemand {
     const MachineSet* avoided_hosts = nullptr;
     double token_count = 0;
     double round_token_count = 0;  // Those that its source has had in the latest round.
+    bool is_replaced = false;      // The sample is not of those tokens.
   };
 
   void BeginRound();
   // Takes valid samples of the current round.
   void AddSamples(std::span<const SampleGroup> groups);
+  // Takes valid samples of short batches instead of their sources' current ones. Only short steps
+  // depend on the layer's prices.
+  void ReplaceSamples(std::span<const SampleGroup> groups);
   // Ends the round for the sources without tokens, and forgets those that stay idle.
   void ExpireIdleSources();
 
   // Returns the parts of `members`. They are valid until the next change.
   [[nodiscard]] std::vector<Part> ListParts(const MachineSet& members) const;
   // True if the sources' shares of the latest round were about those of `parts`.
-  [[nodiscard]] static bool IsRoundTypical(std::span<const Part> parts);
+  [[nodiscard]] static bool HasTypicalSources(std::span<const Part> parts);
 
  private:
   struct Source {
@@ -37,6 +41,7 @@ class LayerDemand {
     std::shared_ptr<const MachineSet> avoided_hosts;
     double round_token_count = 0;
     int idle_round_count = 0;
+    bool is_replaced = false;
   };
 
   std::map<std::pair<std::uint64_t, MachineId>, Source> sources_;  // By model hash and machine.

@@ -8,8 +8,6 @@ namespace {
 constexpr std::uint32_t kPriceUpdateNumbersPerRound = 1U << 16U;
 // A round says nothing about the pace of a layer that has over this many times its sources.
 constexpr int kMaxSourceRatio = 4;
-// Jobs count as concurrent until more consecutive rounds than this lack most of their sources.
-constexpr int kMaxPartialRoundCount = 1;
 
 MachineSet ListSources(std::span<const LayerDemand::Part> parts) {
   MachineSet sources;
@@ -40,11 +38,18 @@ void LayerPricer::AddSamples(int layer, std::span<const SampleGroup> groups) {
   if (context_.config.policy == Policy::kAdaptive) layers_[layer].demand.AddSamples(groups);
 }
 
+void LayerPricer::AddShortSamples(int layer, std::span<const SampleGroup> groups) {
+  for (const SampleGroup& group : groups) {
+    for (const SourceSample& sample : group.samples) std::ignore = DecodeSample(context_, sample);
+  }
+  layers_[layer].demand.ReplaceSamples(groups);
+}
+
 std::optional<LayerPrices> LayerPricer::EndRound(const StepController& controller,
                                                  bool is_result_valid, PriceUpdate& last_update) {
   const Request& request = controller.GetRequest();
   Layer& layer = layers_[request.layer];
-  last_update.are_jobs_concurrent = layer.partial_round_count <= kMaxPartialRoundCount;
+  last_update.concurrent_source_count = std::ranges::max(layer.source_counts);
   if (controller.IsRemainder()) return std::nullopt;
   QueueLayer(request.layer);
   if (!controller.IsPriced()) return std::nullopt;
@@ -57,10 +62,8 @@ std::optional<LayerPrices> LayerPricer::EndRound(const StepController& controlle
   const std::vector parts = layer.demand.ListParts(context_.graph->GetView().members);
   const auto active_count = std::ranges::count_if(
       parts, [](const LayerDemand::Part& part) { return part.round_token_count > 0; });
-  layer.partial_round_count = 2 * active_count >= request.source_count
-                                  ? 0
-                                  : std::min(layer.partial_round_count, kMaxPartialRoundCount) + 1;
-  last_update.are_jobs_concurrent = layer.partial_round_count <= kMaxPartialRoundCount;
+  layer.source_counts = {layer.source_counts[1], static_cast<std::uint16_t>(active_count)};
+  last_update.concurrent_source_count = std::ranges::max(layer.source_counts);
   if (!is_result_valid || kMaxSourceRatio * active_count < std::ssize(parts)) {
     last_update.start_pace.reset();
     return std::nullopt;
@@ -68,7 +71,7 @@ std::optional<LayerPrices> LayerPricer::EndRound(const StepController& controlle
 
   const std::optional<StepController::Result>& result = controller.GetResult();
   if (!result) return std::nullopt;
-  if (!LayerDemand::IsRoundTypical(parts)) {
+  if (!IsRoundTypical(request.layer, parts, result->levels)) {
     layer.levels.load_ratio = result->levels.load_ratio;
     layer.levels.round_trip_time = result->levels.round_trip_time;
     return std::nullopt;
@@ -138,9 +141,8 @@ void LayerPricer::CancelSolution(int layer) {
   if (solution_ && solution_->layer == layer) solution_.reset();
 }
 
-void LayerPricer::BeginSolution(int layer, Time now) {
-  const std::vector parts = layers_[layer].demand.ListParts(context_.graph->GetView().members);
-  if (parts.empty() || context_.graph->GetMemberCount() == 1) return;
+std::unique_ptr<LayerPricer::Solution> LayerPricer::MakeSolution(
+    int layer, std::span<const LayerDemand::Part> parts) const {
   auto solution = std::make_unique<Solution>(context_, layer);
   solution->sources = ListSources(parts);
   for (const LayerDemand::Part& part : parts) {
@@ -150,6 +152,20 @@ void LayerPricer::BeginSolution(int layer, Time now) {
         solution->solver.AddSource(sample, layer, *part.avoided_hosts, part.token_count),
         sample.source, sample.token_count, weight, weight);
   }
+  return solution;
+}
+
+bool LayerPricer::IsRoundTypical(int layer, std::span<const LayerDemand::Part> parts,
+                                 const LayerLevels& levels) const {
+  return LayerDemand::HasTypicalSources(parts) &&
+         (std::ranges::none_of(parts, &LayerDemand::Part::is_replaced) ||
+          MakeSolution(layer, parts)->demand.IsSimilarTo(levels.demand));
+}
+
+void LayerPricer::BeginSolution(int layer, Time now) {
+  const std::vector parts = layers_[layer].demand.ListParts(context_.graph->GetView().members);
+  if (parts.empty() || context_.graph->GetMemberCount() == 1) return;
+  std::unique_ptr<Solution> solution = MakeSolution(layer, parts);
   LayerLevels levels = layers_[layer].levels;
   if (levels.AreLearnedFor(context_, solution->demand)) return;
   levels.ClearIfShifted(solution->demand);

@@ -22,6 +22,8 @@ class LayerPricer {
   [[nodiscard]] std::unique_ptr<StepController> BeginRound(const Request& request, Time now);
   // Takes samples that the round's controller has accepted.
   void AddSamples(int layer, std::span<const SampleGroup> groups);
+  // Takes Request::short_sample_groups after that request's other samples. Throws CorruptData.
+  void AddShortSamples(int layer, std::span<const SampleGroup> groups);
   // Takes a controller with its last price update, and completes that. Returns the layer's new
   // prices, if it has any. Without `is_result_valid`, they are not those of the round.
   [[nodiscard]] std::optional<LayerPrices> EndRound(const StepController& controller,
@@ -47,7 +49,8 @@ class LayerPricer {
     std::shared_ptr<const LinkGraph> round_graph;
     bool is_two_call = false;
     bool has_short_steps = false;
-    int partial_round_count = 0;  // The latest ones without most sources of the running jobs.
+    // The sources of the last two rounds with prices.
+    std::array<std::uint16_t, 2> source_counts{UINT16_MAX, UINT16_MAX};
   };
   // The solver's work on one layer.
   struct Solution {
@@ -64,6 +67,11 @@ class LayerPricer {
 
   void QueueLayer(int layer);
   void CancelSolution(int layer);
+  [[nodiscard]] std::unique_ptr<Solution> MakeSolution(
+      int layer, std::span<const LayerDemand::Part> parts) const;
+  // True if the round that has learned `levels` had about the demand of `parts`.
+  [[nodiscard]] bool IsRoundTypical(int layer, std::span<const LayerDemand::Part> parts,
+                                    const LayerLevels& levels) const;
   // Sets `solution_`, unless the prices of `layer` already suit its demand.
   void BeginSolution(int layer, Time now);
   [[nodiscard]] LayerPrices EndSolution();

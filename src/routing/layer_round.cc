@@ -68,6 +68,7 @@ void LayerRound::AddRequest(Request request) {
     if (std::ranges::count(request_->steps, step) == 0) request_->steps.push_back(step);
   }
   MergeSampleGroups(std::move(request.sample_groups), request_->sample_groups);
+  MergeSampleGroups(std::move(request.short_sample_groups), request_->short_sample_groups);
 }
 
 void LayerRound::AddSamples(std::vector<SampleGroup> groups) {
@@ -156,9 +157,10 @@ void LayerRound::AnnounceBatch(Batch& batch) {
   batch.announced_count = batch.router->GetUnsentCount();
   Request request = batch.request;
   SourceSample& sample =
-      request.sample_groups.emplace_back(batch.router->MakeSample(batch.sample_quota)).samples[0];
+      request.sample_groups
+          .emplace_back(batch.router->MakeSample(batch.sample_quota, batch.mean_token_count))
+          .samples[0];
   sample.is_remainder = 2 * batch.announced_count < batch.first_token_count;
-  sample.mean_token_count = batch.mean_token_count;
   if (request.is_optional) {
     AddSamples(std::move(request.sample_groups));
   } else {

@@ -15,7 +15,7 @@ class LayerRound {
  public:
   struct Batch {
     PacedBatch* router = nullptr;
-    Request request;  // With its step, and without samples.
+    Request request;  // With its step, and without its own sample.
     std::size_t sample_quota = 0;
     std::size_t first_token_count = 0;  // Of this source's first batch in the step.
     float mean_token_count = 0;         // As in SourceSample.

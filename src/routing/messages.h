@@ -66,7 +66,10 @@ struct Request {
   // Both are those of the subtree's batches that have begun since its last request.
   std::vector<RoutingStepId> steps;
   std::vector<SampleGroup> sample_groups;
-  HULMESH_FIELDS(layer, is_two_call, is_optional, lacks_prices, source_count, steps, sample_groups)
+  // Of those sources' previous batches in the layer, if they were short.
+  std::vector<SampleGroup> short_sample_groups;
+  HULMESH_FIELDS(layer, is_two_call, is_optional, lacks_prices, source_count, steps, sample_groups,
+                 short_sample_groups)
 };
 
 // When a source sends the tokens that are not due yet.
@@ -94,10 +97,10 @@ struct PriceUpdate {
   std::optional<SendSchedule> schedule;  // Empty while the root has no estimate.
   Bytes link_penalties;  // Empty, or a result of EncodeLinkPenalties for the next tokens.
   std::optional<StartPace> start_pace;  // Only in the last price update.
-  // In the last price update: the layer's rounds have most sources of all running jobs.
-  bool are_jobs_concurrent = false;
+  // In the last price update: the most sources of any job in one of the layer's last two rounds.
+  std::uint16_t concurrent_source_count = 0;
   HULMESH_FIELDS(layer, number, is_last, new_steps, schedule, link_penalties, start_pace,
-                 are_jobs_concurrent)
+                 concurrent_source_count)
 };
 
 // What has happened in a subtree since its last report.

@@ -87,7 +87,7 @@ PacedBatch::~PacedBatch() {
   if (const std::function<void()> callback = std::exchange(on_destruction_, {})) callback();
 }
 
-SampleGroup PacedBatch::MakeSample(std::size_t quota) const {
+SampleGroup PacedBatch::MakeSample(std::size_t quota, float mean_token_count) const {
   const std::size_t top_k = context_.config.top_k;
   std::vector<std::int32_t> expert_ids;
   for (const std::size_t token : std::span(tokens_).last(std::min(quota, GetUnsentCount()))) {
@@ -101,7 +101,8 @@ SampleGroup PacedBatch::MakeSample(std::size_t quota) const {
             .backup_holders{request_.backup_holders.begin(), request_.backup_holders.end()},
             .token_count = static_cast<std::uint16_t>(expert_ids.size() / top_k),
             .expert_ids = PackIntegers(expert_ids),
-            .is_small = IsSmall()}}};
+            .is_small = IsSmall(),
+            .mean_token_count = mean_token_count}}};
 }
 
 void PacedBatch::SetBusiestLinkTime(Duration time) {

@@ -48,7 +48,7 @@ class PacedBatch final : public BatchRouter {
   }
   [[nodiscard]] std::size_t GetUnsentCount() const { return tokens_.size() - sent_count_; }
   // Returns one sample, with up to `quota` of the unsent tokens.
-  [[nodiscard]] SampleGroup MakeSample(std::size_t quota) const;
+  [[nodiscard]] SampleGroup MakeSample(std::size_t quota, float mean_token_count) const;
   // Sets the link penalties that apply until a relay has any.
   void SetLinkPenalties(std::shared_ptr<const Bytes> link_penalties) {
     initial_penalties_ = std::move(link_penalties);

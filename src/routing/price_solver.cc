@@ -37,6 +37,8 @@ std::vector<float> ComputePriorLevels(const DemandEstimate& demand) {
   return levels;
 }
 
+}  // namespace
+
 std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
   const ClusterConfig& config = context.config;
   std::vector<std::int32_t> values(std::size_t{sample.token_count} * config.top_k);
@@ -54,8 +56,6 @@ std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSa
       "the routing sample of source={} is invalid", sample.source);
   return {values.begin(), values.end()};
 }
-
-}  // namespace
 
 bool LayerLevels::AreLearnedFor(const RoutingContext& context,
                                 const DemandEstimate& other_demand) const {

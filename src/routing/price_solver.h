@@ -31,6 +31,10 @@ struct LayerLevels {
   double bound_ratio = 0;      // A moving average of its steps' lower bounds on the ratio, or 0.
 };
 
+// Returns the expert ids of `sample`. Throws CorruptData if any of its fields is invalid.
+[[nodiscard]] std::vector<ExpertId> DecodeSample(const RoutingContext& context,
+                                                 const SourceSample& sample);
+
 // Returns the link penalty of each edge.
 [[nodiscard]] std::vector<float> CombineLevels(const RoutingContext& context,
                                                const std::vector<float>& phase_levels,

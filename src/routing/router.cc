@@ -199,7 +199,8 @@ class TreeRouter final : public Router {
     }
 
     // Other jobs may be in other layers, and then do not count for the pace.
-    const int paced_source_count = layer.are_jobs_concurrent ? source_count : job_source_count;
+    const int paced_source_count =
+        std::clamp(layer.concurrent_source_count, job_source_count, source_count);
     const DemandEstimate paced_demand =
         paced_source_count == source_count ? demand : EstimateDemand(request, paced_source_count);
     const double peak_bytes = paced_demand.GetPeakBytes(is_two_call);
@@ -236,23 +237,27 @@ class TreeRouter final : public Router {
           demand.GetMeanLoad() * call_token_count / static_cast<float>(token_count));
     }
 
-    const Request round_request{static_cast<std::uint16_t>(request.layer),
-                                is_two_call,
-                                !is_paced && !is_held,
-                                layer.lacks_prices,
-                                static_cast<std::uint16_t>(source_count),
-                                {id}};
+    Request round_request{static_cast<std::uint16_t>(request.layer),
+                          is_two_call,
+                          !is_paced && !is_held,
+                          layer.lacks_prices,
+                          static_cast<std::uint16_t>(source_count),
+                          {id}};
     // A token of the sample has about one byte per slot, and the root has several links. In a
     // short step, no feedback moves tokens off those links.
     const double sample_size = std::min<double>(
         context_.options.sample_size, (is_paced ? 8 : 3) * control_bytes / context_.config.top_k);
-    const double sampled_source_count = is_paced ? paced_source_count : source_count;
+    const auto sample_quota = static_cast<std::size_t>(
+        std::max(1.0, std::ceil(sample_size / (is_paced ? paced_source_count : source_count))));
+    std::vector<SampleGroup> short_samples = std::exchange(layer.short_samples, {});
+    if (is_paced) {
+      round_request.short_sample_groups = std::move(short_samples);
+    } else if (IsAdaptive()) {
+      layer.short_samples.push_back(batch->MakeSample(sample_quota, mean_token_count_));
+    }
     GetRound(request.layer)
         .state.AddBatch(
-            {batch.get(), round_request,
-             std::max<std::size_t>(
-                 1, static_cast<std::size_t>(std::ceil(sample_size / sampled_source_count))),
-             layer.begun_token_count, mean_token_count_,
+            {batch.get(), round_request, sample_quota, layer.begun_token_count, mean_token_count_,
              ConvertToSeconds(expected_duration) * job_source_count / paced_source_count},
             now);
     if (!round_request.is_optional) {
@@ -333,10 +338,11 @@ class TreeRouter final : public Router {
     int source_count = 0;
     bool includes_this_source = false;
 
-    float start_seconds = 0;            // As in StartPace.
-    RoutingStepId begun_step;           // Of this source's latest batch.
-    std::size_t begun_token_count = 0;  // Of that step's first batch.
-    bool are_jobs_concurrent = true;    // As in PriceUpdate.
+    float start_seconds = 0;                 // As in StartPace.
+    RoutingStepId begun_step;                // Of this source's latest batch.
+    std::size_t begun_token_count = 0;       // Of that step's first batch.
+    int concurrent_source_count = INT_MAX;   // As in PriceUpdate.
+    std::vector<SampleGroup> short_samples;  // Of its latest batch, if that was short.
     bool was_held = false;
     std::vector<MachineId> busy_machines;  // In this source's latest batch, like the next.
     bool had_unpriced_host = false;
@@ -476,6 +482,7 @@ class TreeRouter final : public Router {
     if (!round.controller) round.controller = pricer_.BeginRound(request, now);
     round.controller->MergeRequest(request);
     PassSamples(request.layer, round, request.sample_groups, now);
+    pricer_.AddShortSamples(request.layer, request.short_sample_groups);
   }
 
   // At the root. Throws CorruptData.
@@ -522,7 +529,7 @@ class TreeRouter final : public Router {
       latest_step_needs_prices_ = price_update.start_pace->needs_prices;
     }
     if (!price_update.is_last) return;
-    layer.are_jobs_concurrent = price_update.are_jobs_concurrent;
+    layer.concurrent_source_count = price_update.concurrent_source_count;
     round.has_old_placement = false;
   }
 

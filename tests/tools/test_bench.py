@@ -51,6 +51,13 @@ def test_verifies_every_policy_with_replicas(run_report, policy):
     assert_all_verified(run_report("bench", *flags, *SMALL, *UNLIMITED))
 
 
+def test_verifies_random_jobs_beside_another_model(run_report):
+    flags = ("--workload", "random", "--seed", 9, "--torus", "2x2x2")
+    report = run_report("bench", *flags, *SMALL, *UNLIMITED)
+    assert "8 jobs, 2 hosts of another model, 2 data threads" in report["config"]["scenario"]
+    assert_all_verified(report)
+
+
 @pytest.mark.parametrize("workload", ["balanced", "small_decode", "prefill", "incast", "regional"])
 def test_verifies_named_workloads(run_report, workload):
     flags = ("--workload", workload, "--torus", "2x2x3", "--layers", 2)
