@@ -6,6 +6,9 @@
 namespace hulmesh {
 namespace {
 
+// Two demands are similar only if at most this share of the tokens is at other sources.
+constexpr float kMaxMovedTokenShare = 0.25F;
+
 // Returns true if `machine` has a larger share in `shares` than in `other`, beyond sampling error.
 bool ExceedsShare(const DemandEstimate::Shares& shares, const DemandEstimate::Shares& other,
                   std::size_t machine) {
@@ -17,7 +20,10 @@ bool ExceedsShare(const DemandEstimate::Shares& shares, const DemandEstimate::Sh
 }  // namespace
 
 DemandEstimate::DemandEstimate(const RoutingContext& context)
-    : context_(context), counts_(context.config.GetMachineCount()), variances_(counts_.size()) {}
+    : context_(context),
+      counts_(context.config.GetMachineCount()),
+      variances_(counts_.size()),
+      source_counts_(counts_.size()) {}
 
 void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
                                std::size_t token_count, float weight, float source_weight) {
@@ -43,6 +49,7 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
     }
     if (reached_count == 0) continue;
     counts_[source] += source_weight;
+    source_counts_[source] += source_weight;
     variances_[source] += source_weight * source_weight;
     token_count_ += weight;
     backup_count_ += weight * static_cast<float>(request.backup_holders.size());
@@ -113,7 +120,8 @@ double DemandEstimate::GetMeanCombineBytes() const {
 
 DemandEstimate::Shares DemandEstimate::GetShares() const {
   const float peak_count = std::max({std::ranges::max(counts_), kPortCount * GetMeanLoad(), 1.0F});
-  Shares shares{counts_, variances_};
+  Shares shares{counts_, variances_, source_counts_};
+  for (float& share : shares.sources) share /= std::max(token_count_, 1.0F);
   for (float& mean : shares.means) mean /= peak_count;
   for (float& variance : shares.variances) variance /= peak_count * peak_count;
   return shares;
@@ -121,10 +129,12 @@ DemandEstimate::Shares DemandEstimate::GetShares() const {
 
 bool DemandEstimate::IsSimilarTo(const Shares& other) const {
   const Shares shares = GetShares();
+  float moved_share = 0;
   for (std::size_t machine = 0; machine < other.means.size(); ++machine) {
+    moved_share += std::max(0.0F, shares.sources[machine] - other.sources[machine]);
     if (ExceedsShare(shares, other, machine) || ExceedsShare(other, shares, machine)) return false;
   }
-  return true;
+  return moved_share <= kMaxMovedTokenShare;
 }
 
 bool DemandEstimate::HasNewBusiestMachine(const Shares& earlier) const {

@@ -13,6 +13,7 @@ class DemandEstimate {
   struct Shares {
     std::vector<float> means;
     std::vector<float> variances;
+    std::vector<float> sources;  // Its share of the sources' tokens instead.
   };
 
   // `context` must outlive the estimate.
@@ -42,7 +43,8 @@ class DemandEstimate {
   // edges under half of the relative price that ComputeLinkPenalties does.
   [[nodiscard]] bool HasUnpricedHost(std::span<const float> link_penalties) const;
   [[nodiscard]] Shares GetShares() const;
-  // Returns false if some machine's share differs by more than sampling explains.
+  // Returns false if some machine's share differs by more than sampling explains, or if many
+  // tokens are at other sources.
   [[nodiscard]] bool IsSimilarTo(const Shares& other) const;
   // Returns true if the busiest machine's share has grown by more than sampling explains.
   [[nodiscard]] bool HasNewBusiestMachine(const Shares& earlier) const;
@@ -57,6 +59,7 @@ class DemandEstimate {
   // Per machine: the tokens that it receives or sends, and the variance of that count.
   std::vector<float> counts_;
   std::vector<float> variances_;
+  std::vector<float> source_counts_;  // Per machine: the tokens that it sends.
   float token_count_ = 0;
   float backup_count_ = 0;
   float copy_count_ = 0;

@@ -167,6 +167,9 @@ void LayerPricer::BeginSolution(int layer, Time now) {
   if (parts.empty() || context_.graph->GetMemberCount() == 1) return;
   std::unique_ptr<Solution> solution = MakeSolution(layer, parts);
   LayerLevels levels = layers_[layer].levels;
+  // While the sources vary from round to round, a new solution would only fit their latest samples.
+  if (!LayerDemand::HasTypicalSources(parts))
+    levels.demand.sources = solution->demand.GetShares().sources;
   if (levels.AreLearnedFor(context_, solution->demand)) return;
   levels.ClearIfShifted(solution->demand);
   solution->objectives.emplace(context_, layer, levels, solution->demand);

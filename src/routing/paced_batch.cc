@@ -27,6 +27,8 @@ constexpr int kRotationDivisor = 5;
 constexpr float kExcessBackupHopCount = 20;
 // Without feedback, a stronger round robin damps the errors of the prices.
 constexpr int kOpenLoopTurnFactor = 3;
+// Batches below this size then rotate over a hot host's ports too.
+constexpr std::size_t kOpenLoopRotatedTokenCount = 64;
 
 // Returns the weight of a tree's depth against its size: 1 if a token's round trip takes all of the
 // step's time, and 0 if it takes under an eighth.
@@ -133,8 +135,14 @@ double PacedBatch::GetDueCount(Time time) const {
   return due_points_.back().count;
 }
 
+bool PacedBatch::RotatesPorts() const {
+  return (initial_penalties_ || HasRoundPrices()) && context_.config.link_bytes_per_second > 0 &&
+         tokens_.size() < (turn_factor_ > 1 && !HasRoundPrices() ? kOpenLoopRotatedTokenCount
+                                                                 : 2 * kMinBlockCount);
+}
+
 std::size_t PacedBatch::GetNextBlockSize() const {
-  std::size_t size = context_.builder.GetBlockSize();
+  std::size_t size = RotatesPorts() ? 1 : context_.builder.GetBlockSize();
   if (initial_penalties_) size = std::clamp<std::size_t>(tokens_.size() / kMinBlockCount, 1, size);
   return std::min(size, GetUnsentCount());
 }
@@ -190,8 +198,7 @@ void PacedBatch::RouteBlock() {
       HasRoundPrices() ? relay_->GetLinkPenalties() : initial_penalties_;
   const std::span<const Cost> costs = (link_penalties ? costs_ : unpriced_costs_)
                                           .GetCosts(context_, request_.layer, link_penalties);
-  const bool rotates_ports = link_penalties && context_.config.link_bytes_per_second > 0 &&
-                             block_.size() == 1 && tokens_.size() < 2 * kMinBlockCount;
+  const bool rotates_ports = RotatesPorts();
   const bool spreads_backups = backup_cost_ > 0 && !HasRoundPrices();
   std::vector<Cost> own_costs;
   if (rotates_ports || spreads_backups) {

@@ -72,6 +72,7 @@ class PacedBatch final : public BatchRouter {
   [[nodiscard]] double GetDueCount(Time time) const;
   [[nodiscard]] std::size_t GetNextBlockSize() const;
   [[nodiscard]] bool HasRoundPrices() const { return relay_ && relay_->GetLinkPenalties(); }
+  [[nodiscard]] bool RotatesPorts() const;
   void RouteBlock();
   // Adds to `costs` a round robin over the links into each hot host of the next token that has no
   // replica. Sources start it at different ports, so those links' loads vary a third

@@ -22,6 +22,8 @@ constexpr double kMinUnslowedSeconds = 0.7;
 // Sources classify a step by the root's estimate for its layer, so that they agree: reports of only
 // the unpaced ones would bias the prices. An own estimate of this many times that shows new demand.
 constexpr double kMaxOwnEstimateError = 2;
+// The root may find that a step is short if a source estimates at most this time.
+constexpr double kMaxShortEstimateSeconds = 3 * kMinGuidedSeconds;
 // Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
 // them.
 constexpr float kMinPricedTermCount = 30;
@@ -230,7 +232,8 @@ class TreeRouter final : public Router {
     const bool is_held = limits_link_load && latest_step_needs_prices_ && !is_paced &&
                          allows_price_updates && !layer.link_penalties &&
                          !HasActiveRound(request.layer) && !std::exchange(layer.was_held, true);
-    if (limits_link_load && !is_paced) {
+    if (limits_link_load &&
+        (!is_paced || ConvertToSeconds(expected_duration) < kMaxShortEstimateSeconds)) {
       const float call_token_count = mean_token_count_ / mean_call_count_;
       batch->BalanceLocally(
           has_prices ? call_token_count : 0,

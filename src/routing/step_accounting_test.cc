@@ -163,6 +163,27 @@ TEST(AdaptivePolicyTest, StepOfFewSourcesDoesNotReplaceTheLayersPrices) {
   EXPECT_LT(measure_busiest_link(3, 300), max_bytes);
 }
 
+TEST(AdaptivePolicyTest, LongStepWithAnotherHotHostKeepsThePricesOfShortSteps) {
+  const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
+  StepAccounting accounting = MakeAccounting(config);
+  const auto measure_short_step = [&] {
+    return std::ranges::max(RunSkewedStep(accounting, config, 0, 5, 9).combine_bytes);
+  };
+  measure_short_step();
+  const double max_bytes = 1.2 * static_cast<double>(measure_short_step());
+  for (int step = 0; step < 3; ++step) {
+    RunSkewedStep(accounting, config, 0, 19);
+    EXPECT_LT(measure_short_step(), max_bytes) << step;
+  }
+}
+
+TEST(AdaptivePolicyTest, JobsAreConcurrentAlthoughMostAreIdle) {
+  const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
+  StepAccounting accounting(config, {.job_count = 27});
+  for (int step = 0; step < 5; ++step)
+    EXPECT_GT(RunSkewedStep(accounting, config, 0, 5, 400, 9).price_update_count, 6) << step;
+}
+
 TEST(AdaptivePolicyTest, PricesAreForTheHostsThatTheSourcesUse) {
   ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 2);

@@ -30,6 +30,7 @@ constexpr double kPromisedRatio = 1.2;
 constexpr double kMaxSkewedBoundRatio = 1.17;
 // A step keeps it without prices up to this estimate of its ratio; journal/routing-first-steps.md.
 constexpr double kMaxUnpricedRatio = 1;
+constexpr double kUnpricedPortSkew = 1.5;
 // The weight of one step in its layer's bound, whose estimates have outliers of 9%.
 constexpr double kBoundRatioWeight = 1.0 / 3;
 // The loads of a solver that is still running, or of the first reports alone, exceed the bound.
@@ -177,9 +178,11 @@ bool StepController::IsSkewed() const {
   return std::max(mean_load_ratio_, bound_ratio_) <= kMaxSkewedBoundRatio;
 }
 
-// Without the root's prices, the busiest machine's links also get the transit load of a mean link.
+// Without the root's prices, the busiest machine's links also get the transit load of a mean link,
+// or unequal shares if the sources are on one side of it.
 bool StepController::NeedsPrices() const {
-  const double load = demand_.GetPeakPortLoad() + demand_.GetMeanLoad();
+  const double port_load = demand_.GetPeakPortLoad();
+  const double load = std::max(port_load + demand_.GetMeanLoad(), kUnpricedPortSkew * port_load);
   const double switch_load =
       switch_bytes_ / static_cast<double>(context_.config.GetResultRowBytes());
   return mean_load_ratio_ <= kMaxSkewedBoundRatio &&

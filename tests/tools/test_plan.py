@@ -153,6 +153,18 @@ def test_first_pass_of_uneven_short_steps_keeps_the_limit_without_waiting(run_pl
     assert max(step["load_ratio"] for step in steps) <= 1.2
 
 
+def test_steps_on_changing_thirds_of_the_ranks_keep_the_limit(run_plan, tmp_path):
+    log_weights = np.log(np.where(np.arange(27) == 5, 7.5, 1))
+    scores = log_weights + np.random.default_rng(0).gumbel(size=(12, 27, 48, 27))
+    trace = np.argsort(-scores)[..., :4]
+    trace[np.arange(27) // 9 != np.arange(12)[:, None] % 3] = -1
+    np.save(tmp_path / "trace.npy", trace)
+    flags = "--torus 3x3x3 --experts 27 --layers 1 --dispatch-dtype bf16 --link-rate 2Mbit"
+    report = run_plan(*flags.split(), "--trace", "trace.npy", "--optimize", 0, compression="on")
+    # If the root takes another third for the same demand, some steps have over 1.1.
+    assert max(step["load_ratio"] for step in report["steps"]) <= 1
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]
