@@ -150,9 +150,9 @@ TEST_F(OneCallSourceTest, AcceptsNewOwnerWithTheSameModelAndSkipsAnotherModel) {
 }
 
 TEST_F(OneCallSourceTest, FirstAttemptAvoidsTheNearerHostOfAnotherModel) {
-  ApplyEntry(JobStarted{kJob, "a"});
   StartWorkers({1, 4}, "a");
   StartWorkers({3}, "b");
+  ApplyEntry(JobStarted{kJob, "a"});  // Its snapshot has the workers' models.
   StartCall(0, MakeSubmit({0, 1}));
   EXPECT_THAT(machines[1].requests, SizeIs(1));
   EXPECT_THAT(machines[4].requests, SizeIs(1));
