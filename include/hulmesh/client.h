@@ -297,6 +297,7 @@ class Client {
   // failed. For an undecided call of this client, discards the thread's earlier open handles.
   // Throws OutcomeUnknown at the timeout, ResultExpired, or InvalidArgument for kNoTicket, and for
   // a ticket that is incomplete, of another cluster, or known only to another client.
+  // Throws ResultUnreachable if `hulmesh recover` may have missed the outcome.
   StepOutcome GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout = {});
   // Reads the stored results of any rank through any live node, and verifies their digest. Throws
   // StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable, or InvalidArgument for an

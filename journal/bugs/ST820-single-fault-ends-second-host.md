@@ -28,7 +28,7 @@ That is the only crash of this history, and no machine of B has the result, agai
 | Store the second copy in etcd, or with the client | Neither need be outside of A, and results are gigabytes |
 | **Fail with the remedy** | Kept. `drain` of the dead machine is the operator's consent to one host. Non-durable jobs go on |
 
-So P3 holds for durable steps while the live, undrained machines are in two of the configured hosts or racks, and the guarantees must say so. The checker was not changed, and still reports these seeds.
+So P3 holds for durable steps while the live, undrained machines are in two of the configured hosts or racks, and the guarantees must say so. The checker was not changed, and still reports seed 71392.
 
 ## Cost
 

@@ -320,6 +320,7 @@ class Client:
     ) -> StepOutcome:
         """Returns the final outcome of a step. Raises OutcomeUnknown or ResultExpired.
 
+        Raises ResultUnreachable if `hulmesh recover` may have missed the outcome.
         A step that no machine has in flight is recorded as failed. For an undecided call of this
         client, discards the handles of this thread's earlier dispatches.
         """

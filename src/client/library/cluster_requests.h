@@ -38,7 +38,7 @@ class ClusterRequests {
   void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running, and has a call that no machine has in
-  // flight recorded as failed. Throws ResultExpired.
+  // flight recorded as failed. Throws ResultExpired or ResultUnreachable.
   // Returns std::nullopt if the call of `client` gets no step.
   [[nodiscard]] std::optional<Outcome> QueryOutcome(const CallId& call, const StepTicket& ticket,
                                                     const RequestLimits& limits);
