@@ -1,16 +1,20 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <mutex>
 
 namespace hulmesh {
 
-// A mutex that spins briefly before it sleeps. For locks that many threads hold for a microsecond
-// each, where a wake-up would take a hundred times as long.
+// A mutex that spins before it sleeps. For locks that many threads hold for microseconds, where a
+// sleep would cost the holder a system call and the waiter its turn on the CPU.
 class AdaptiveMutex : public std::mutex {
  public:
-  AdaptiveMutex() { *native_handle() = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP; }
+  // NOLINTNEXTLINE(readability-identifier-naming): std::lock_guard prescribes the name.
+  void lock() {
+    if (!try_lock()) LockContended();
+  }
+
+ private:
+  void LockContended();
 };
 
 }  // namespace hulmesh

@@ -76,7 +76,7 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
                                 std::vector<ExpertRequests> request_sets,
                                 RemainingSlots remaining_slots) {
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
   rank.remaining_slots = remaining_slots;
@@ -127,12 +127,12 @@ void ExpertService::DropCancelledRequests(Rank& rank) {
 }
 
 void ExpertService::ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation) {
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   pending_reports_.push_back({rank_index, connection_generation, batch_count_});
   SendDueReports(lock);
 }
 
-void ExpertService::SendDueReports(std::unique_lock<std::mutex>& lock) {
+void ExpertService::SendDueReports(std::unique_lock<AdaptiveMutex>& lock) {
   while (!pending_reports_.empty() &&
          (running_batch_numbers_.empty() ||
           running_batch_numbers_.front() >= pending_reports_.front().end_batch_number)) {
@@ -189,7 +189,7 @@ void ExpertService::Stop() {
 
 void ExpertService::RunWatchdog(const std::stop_token& stop) {
   std::condition_variable_any never_notified;
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   while (!never_notified.wait_for(lock, stop, kWatchdogInterval,
                                   [&] { return stop.stop_requested(); })) {
     if (CanStartCall()) connections_.RequestTaskCall();
@@ -251,7 +251,7 @@ std::size_t ExpertService::SelectTurn(Rank& rank) {
 
 void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   thread_local Workspace workspace;
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   const auto unlock_and_request_thread = [&](bool needs_thread) {
     lock.unlock();
     if (needs_thread) connections_.RequestTaskCall();
@@ -324,7 +324,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   }
 }
 
-void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
+void ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<AdaptiveMutex>& lock) {
   // A job waits for those behind it, so the one that is furthest behind does not wait.
   const auto select_layer = [&]() -> std::optional<int> {
     const std::optional<int> layer = SelectLayer(rank, /*large_jobs=*/{});

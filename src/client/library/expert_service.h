@@ -79,7 +79,7 @@ class ExpertService {
   void RecordJob(JobId job);
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
-  void WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
+  void WaitForMoreRequests(Rank& rank, std::unique_lock<AdaptiveMutex>& lock);
   // Moves the requests that have the turn to the front of the rank's, and returns their count.
   [[nodiscard]] std::size_t SelectTurn(Rank& rank);
   // Returns the queued layer that is next, or nothing if the layers are no reason to divide the
@@ -100,7 +100,7 @@ class ExpertService {
   // Sends an ExpertState if one is due. The mutex keeps those of a rank in order.
   static void ReportFailures(Rank& rank, const Workspace& workspace);
   // Releases `lock` while it sends.
-  void SendDueReports(std::unique_lock<std::mutex>& lock);
+  void SendDueReports(std::unique_lock<AdaptiveMutex>& lock);
   // Starts the calls that wait behind one that was expected to be fast.
   void RunWatchdog(const std::stop_token& stop);
   // Takes the buffers of `workspace`, and moves its rows there. Returns false if that fails.
@@ -133,7 +133,7 @@ class ExpertService {
   Duration mean_batch_time_{};        // Decaying.
   std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.
   std::size_t awaited_rank_count_ = 0;
-  std::condition_variable has_requests_;
+  std::condition_variable_any has_requests_;
   std::size_t free_call_count_ = 0;
   std::atomic<std::uint64_t> cancellation_count_ = 0;
   bool is_stopped_ = false;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/adaptive_mutex.h"
 #include "client/library/deadline.h"
 
 namespace hulmesh::internal {
@@ -64,8 +65,8 @@ class ModelGate {
  private:
   void EndScope(int& scope_count);
 
-  std::mutex mutex_;
-  std::condition_variable has_changed_;
+  AdaptiveMutex mutex_;
+  std::condition_variable_any has_changed_;
   std::optional<std::uint64_t> model_hash_;
   bool is_closed_ = false;
   bool is_shut_down_ = false;

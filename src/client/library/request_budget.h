@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "client/library/memory_pool.h"
 #include "dataplane/api/buffer_limit.h"
 #include "hulmesh/client.h"
@@ -37,7 +38,7 @@ class RequestBudget {
  private:
   const std::size_t slot_bytes_;
   SlotCount slot_count_ = 0;
-  std::mutex mutex_;  // Guards the following.
+  AdaptiveMutex mutex_;  // Guards the following.
   std::map<JobId, std::weak_ptr<SlotCount>> job_slot_counts_;
   Time now_{};
   MemoryAdmission memory_;

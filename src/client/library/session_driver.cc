@@ -34,7 +34,7 @@ void SessionDriver::HandleEvents(std::size_t connection, const ConnectionEvents&
   const Time time = events.time.time_since_epoch();
   if (connection < group_.ranks.size()) activity_time_.store(time, std::memory_order_relaxed);
   if (events.completed_steps.empty() && events.messages.empty() && !events.close_error) return;
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   for (const StepPointer& step : events.completed_steps) {
     session_.HandleRowsComplete(*step, connection, step->rank_steps[connection].results.GetDigest(),
                                 /*has_tokens=*/true);
@@ -57,7 +57,7 @@ void SessionDriver::HandleEvents(std::size_t connection, const ConnectionEvents&
   PollAndUnlock(lock);
 }
 
-void SessionDriver::PollAndUnlock(std::unique_lock<std::mutex>& lock) {
+void SessionDriver::PollAndUnlock(std::unique_lock<AdaptiveMutex>& lock) {
   if (is_stopped_) return lock.unlock();
   session_.RecordActivity(activity_time_.load(std::memory_order_relaxed));
   const Time now = ReadTime();
@@ -107,7 +107,7 @@ void SessionDriver::PollUntil(TimePoint deadline, const ClientCall& call, bool C
 
 void SessionDriver::RunTimers(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    std::unique_lock<std::mutex> lock(mutex_);
+    std::unique_lock<AdaptiveMutex> lock(mutex_);
     const Time time = wakeup_time_;
     has_earlier_wakeup_.wait_until(lock, stop, TimePoint(time),
                                    [&] { return wakeup_time_ < time; });
@@ -263,7 +263,7 @@ void SessionDriver::FetchResults(const CallPointer& call, std::size_t rank_index
 }
 
 void SessionDriver::RunFetches(const std::stop_token& stop) {
-  std::unique_lock<std::mutex> lock(mutex_);
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
   while (has_fetch_task_.wait(lock, stop, [&] { return !fetch_tasks_.empty(); }) && !is_stopped_) {
     const FetchTask task = std::move(fetch_tasks_.front());
     fetch_tasks_.pop_front();

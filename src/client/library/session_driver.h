@@ -32,7 +32,7 @@ class SessionDriver final : private SessionHost {
   // Calls `function` with the session and the time, and then lets the session act.
   template <typename Function>
   void Update(Function function) {
-    std::unique_lock<std::mutex> lock(mutex_);
+    std::unique_lock<AdaptiveMutex> lock(mutex_);
     function(session_, ReadTime());
     PollAndUnlock(lock);
   }
@@ -46,7 +46,7 @@ class SessionDriver final : private SessionHost {
   // changes or, if `follows_connections`, anything.
   template <typename Predicate>
   bool WaitUntil(TimePoint deadline, Predicate predicate, bool follows_connections = false) {
-    std::unique_lock<std::mutex> lock(mutex_);
+    std::unique_lock<AdaptiveMutex> lock(mutex_);
     connection_waiter_count_ += follows_connections ? 1 : 0;
     const bool result = has_progress_.wait_until(
         lock, deadline, [&] { return predicate(std::as_const(session_)); });
@@ -92,7 +92,7 @@ class SessionDriver final : private SessionHost {
   [[nodiscard]] static Time ReadTime() { return Clock::now().time_since_epoch(); }
   void MarkForWriting(std::size_t connection);
   void ReleaseMemory(ClientStep& step);
-  void PollAndUnlock(std::unique_lock<std::mutex>& lock);
+  void PollAndUnlock(std::unique_lock<AdaptiveMutex>& lock);
   void RunTimers(const std::stop_token& stop);
   void RunFetches(const std::stop_token& stop);
   void RunFetch(const FetchTask& task, const std::stop_token& stop);
@@ -112,7 +112,7 @@ class SessionDriver final : private SessionHost {
   std::vector<FetchTask> rowless_ranks_;  // Just submitted, and without a token that needs a row.
   bool has_changed_call_ = false;
   int connection_waiter_count_ = 0;
-  std::condition_variable has_progress_;        // For callers.
+  std::condition_variable_any has_progress_;        // For callers.
   std::map<std::uint64_t, StepId> lost_steps_;  // By serial, as is the next.
   std::map<std::uint64_t, StepPointer> refused_steps_;
   MachineSet lost_ranks_;
