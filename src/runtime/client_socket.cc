@@ -62,7 +62,8 @@ void ClientSocket::Queue(ByteView bytes, ByteView row, Lock& lock) {
   shared_->Publish(reservation);
   UpdateWakeup(bytes);
   needs_wakeup_ |= is_flush_incomplete_;
-  if (is_flush_incomplete_) std::ignore = FlushSharedMemory(lock);
+  if (is_flush_incomplete_ || (is_polling_ && deferred_result_bytes_ > 0))
+    std::ignore = FlushSharedMemory(lock);
 }
 
 void ClientSocket::Append(ByteView bytes) {

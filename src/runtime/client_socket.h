@@ -44,7 +44,7 @@ class ClientSocket {
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
   // Takes whole messages, the last of which ends with `row`. Rows alone wake the client only when
   // many have collected, since the message that lets it act on them follows. A client that polls
-  // gets results at the next flush.
+  // gets a result with a `row` at once, and others at the next flush.
   void Queue(ByteView bytes, ByteView row, Lock& lock);
   // Returns whether the client has accepted any of the output that waited, or none did.
   [[nodiscard]] bool Flush(const PollSet& poll_set, Lock& lock);

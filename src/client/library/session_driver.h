@@ -112,7 +112,7 @@ class SessionDriver final : private SessionHost {
   std::vector<FetchTask> rowless_ranks_;  // Just submitted, and without a token that needs a row.
   bool has_changed_call_ = false;
   int connection_waiter_count_ = 0;
-  std::condition_variable_any has_progress_;        // For callers.
+  std::condition_variable_any has_progress_;    // For callers.
   std::map<std::uint64_t, StepId> lost_steps_;  // By serial, as is the next.
   std::map<std::uint64_t, StepPointer> refused_steps_;
   MachineSet lost_ranks_;

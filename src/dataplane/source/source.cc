@@ -220,6 +220,10 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
   if (tag_.IsDurable()) {
     if (std::optional<Failure> failure = batch_->UseResultMemory())
       return Fail(std::move(*failure));
+  }
+  // The caller's next layer waits for the row, but not for its hash or its backup.
+  ReturnResult(result);
+  if (tag_.IsDurable()) {
     context_.environment.StoreResult(id_, result, backup_paths);
   } else {
     digest_ += HashTokenResult(result);
@@ -229,8 +233,11 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
   window_->HandleResult();
   SetStage(token_index, Stage::kIdle);
   refused_count_ += refused_slots != 0 ? 1 : 0;
-  const ByteView head =
-      EncodeMessageHead(ResultRow{tag_.index, {token_index, refused_slots}}, result.row.size());
+}
+
+void Source::ReturnResult(const TokenResult& result) {
+  const ByteView head = EncodeMessageHead(
+      ResultRow{tag_.index, {result.token_index, result.refused_slots}}, result.row.size());
   client_output_.insert(client_output_.end(), head.begin(), head.end());
   if (client_output_.size() + result.row.size() >= kClientBatchBytes)
     return FlushClientOutput(result.row);

@@ -160,6 +160,7 @@ class Source {
   // True if the route has an unresponsive link, or a worker that it needs is unresponsive or busy.
   [[nodiscard]] bool IsBlocked(const TokenRoute& route) const;
   [[nodiscard]] bool ReachesSuspect(const TokenRoute& route) const;
+  void ReturnResult(const TokenResult& result);
   void FlushClientOutput(ByteView row = {});
 
   ShardContext& context_;
