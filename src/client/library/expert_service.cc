@@ -13,6 +13,8 @@ constexpr std::size_t kMaxBatchBytes = 64 << 20;
 // From this mean time of a batch on, the worker counts as computing. A batch counts as at most four
 // times that, since a preempted one says nothing. Measurements: journal/small-step-scheduling.md.
 constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
+// A thread keeps buffers up to this size, whose allocation is a noticeable part of their batch.
+constexpr std::size_t kMaxKeptBufferBytes = 512 << 10;
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kMaxSkipCount = 2;  // Without it, jobs that stay at one layer could starve others.
 constexpr int kAveragedBatchCount = 32;
@@ -316,7 +318,8 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
     SendTerms(workspace, /*owns_outputs=*/true);
     workspace.requests = {};
-    if (!workspace.is_cheap) workspace.rows = workspace.outputs = {};
+    if (!workspace.is_cheap && workspace.outputs.capacity_bytes > kMaxKeptBufferBytes)
+      workspace.rows = workspace.outputs = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
     std::erase(running_batch_numbers_, batch_number);
