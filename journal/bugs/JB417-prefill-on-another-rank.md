@@ -21,7 +21,7 @@ Now the largest batch has 512 rows, and the slowest step takes 0.21 to 0.22 s at
 
 ## Cost
 
-A worker whose ranks serve different jobs has batches of about 20 ms on each. A step still waits for one such batch of each busy rank.
+A worker whose ranks serve different jobs has batches of about 20 ms on each. The order of the ranks was [another bug](JB841-a-batch-of-every-rank.md).
 
 ## Test
 

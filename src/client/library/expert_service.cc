@@ -223,6 +223,29 @@ std::vector<JobId> ExpertService::ListLargeJobs(const Rank& rank) const {
   return jobs;
 }
 
+std::size_t ExpertService::TakeWaitingRank() {
+  auto selected = waiting_ranks_.begin();
+  // Fast batches end sooner than this choice would.
+  if (job_change_count_ > 0 && waiting_ranks_.size() > 1 &&
+      policy_.IsSlow(ranks_[*selected].queued_slot_count)) {
+    std::vector<RankTurns::RequestSet> sets;
+    for (std::size_t position = 0; position < waiting_ranks_.size(); ++position) {
+      for (const QueuedRequests& queued : ranks_[waiting_ranks_[position]].requests) {
+        const ExpertRequests& requests = queued.requests;
+        sets.push_back(
+            {position,
+             {requests.GetJob(), requests.HasHighPriority(), requests.GetSlots().size()}});
+      }
+    }
+    if (!sets.empty())
+      selected +=
+          static_cast<std::ptrdiff_t>(rank_turns_.SelectRank(sets, policy_.GetTurnRowCount()));
+  }
+  const std::size_t rank_index = *selected;
+  waiting_ranks_.erase(selected);
+  return rank_index;
+}
+
 std::size_t ExpertService::SelectTurn(Rank& rank) {
   std::deque<QueuedRequests>& queue = rank.requests;
   RecordJob(queue.front().requests.GetJob());
@@ -261,8 +284,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   if (!may_block) return unlock_and_request_thread(CanStartCall() && fast_batch_count_ == 0);
   while (CanStartCall() && !stop.stop_requested()) {
     --free_call_count_;
-    const std::size_t rank_index = waiting_ranks_.front();
-    waiting_ranks_.pop_front();
+    const std::size_t rank_index = TakeWaitingRank();
     Rank& rank = ranks_[rank_index];
     WaitForMoreRequests(rank, lock);
     if (is_stopped_) return;

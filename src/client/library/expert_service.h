@@ -80,6 +80,8 @@ class ExpertService {
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
   void WaitForMoreRequests(Rank& rank, std::unique_lock<AdaptiveMutex>& lock);
+  // Removes the rank whose batch is next from `waiting_ranks_`, and returns its index.
+  [[nodiscard]] std::size_t TakeWaitingRank();
   // Moves the requests that have the turn to the front of the rank's, and returns their count.
   [[nodiscard]] std::size_t SelectTurn(Rank& rank);
   // Returns the queued layer that is next, or nothing if the layers are no reason to divide the
@@ -124,6 +126,7 @@ class ExpertService {
   AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  RankTurns rank_turns_;
   JobId latest_job_ = 0;
   std::uint64_t job_change_count_ = 0;
   std::uint64_t batch_count_ = 0;

@@ -55,4 +55,21 @@ std::vector<std::size_t> WorkerTurns::SelectBatch(std::span<const RequestSet> se
   return batch;
 }
 
+std::size_t RankTurns::SelectRank(std::span<const RequestSet> sets, std::size_t max_slot_count) {
+  std::map<JobId, RequestSet> first_ranks;  // With the job's slots in that rank's batch.
+  for (const RequestSet& set : sets) {
+    const auto [entry, is_new] = first_ranks.try_emplace(set.requests.job, set);
+    if (is_new) {
+      turns_.AddJob(set.requests.job, set.requests.has_high_priority);
+    } else if (entry->second.rank_position == set.rank_position &&
+               entry->second.requests.slot_count + set.requests.slot_count <= max_slot_count) {
+      entry->second.requests.slot_count += set.requests.slot_count;
+    }
+  }
+  const RequestSet& selected = first_ranks.at(turns_.GetJob());
+  turns_.Charge(static_cast<std::int64_t>(selected.requests.slot_count));
+  for (const auto& [job, set] : first_ranks) turns_.RemoveJob(job);
+  return selected.rank_position;
+}
+
 }  // namespace hulmesh::internal

@@ -13,6 +13,7 @@ namespace hulmesh::internal {
 class WorkerTurns {
  public:
   static constexpr std::size_t kTurnSlotCount = 64;  // A job keeps its turn for this many.
+  static constexpr std::size_t kBurstSlotCount = 1024;
 
   // Requests of one job, which run in the same batch.
   struct RequestSet {
@@ -35,9 +36,27 @@ class WorkerTurns {
   // A job that pauses between its steps is expected for this many batches.
   static constexpr int kRememberedBatchCount = 64;
 
-  JobTurns turns_{kTurnSlotCount, /*burst_amount=*/1024};  // In slots.
+  JobTurns turns_{kTurnSlotCount, kBurstSlotCount};
   std::uint64_t job_change_count_ = 0;
   int shared_batch_count_ = 0;
+};
+
+// Decides whose batch is next when a worker's ranks wait for its calls, so that no job waits for a
+// batch of each rank that another job keeps busy. Not thread-safe.
+class RankTurns {
+ public:
+  struct RequestSet {
+    std::size_t rank_position = 0;  // In the order in which the ranks have begun to wait.
+    WorkerTurns::RequestSet requests;
+  };
+
+  // Returns the first `rank_position` that has requests of the job whose turn it is. `sets` ascend
+  // by it, and are not empty. A batch has about `max_slot_count` slots at most.
+  [[nodiscard]] std::size_t SelectRank(std::span<const RequestSet> sets,
+                                       std::size_t max_slot_count);
+
+ private:
+  JobTurns turns_{WorkerTurns::kTurnSlotCount, WorkerTurns::kBurstSlotCount};
 };
 
 }  // namespace hulmesh::internal

@@ -47,5 +47,31 @@ TEST(WorkerTurnsTest, LimitsBatchesOnlyWhileAnotherJobIsRecent) {
   EXPECT_EQ(count, 64);
 }
 
+// Job 1 keeps the ranks at the positions 0 to 14 busy, and job 2 has requests on the last one.
+int CountTurnsOfSecondJob(RankTurns& turns, const WorkerTurns::RequestSet& requests, int count) {
+  std::vector<RankTurns::RequestSet> sets;
+  for (std::size_t position = 0; position < 15; ++position)
+    sets.push_back({position, {1, false, 400}});
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(turns.SelectRank(sets, 400), 0);
+  sets.push_back({15, requests});
+  int turn_count = 0;
+  for (int round = 0; round < count; ++round)
+    turn_count += turns.SelectRank(sets, 400) == 15 ? 1 : 0;
+  return turn_count;
+}
+
+TEST(RankTurnsTest, LightJobGoesBeforeTheRanksOfABusyOne) {
+  RankTurns turns;
+  EXPECT_EQ(CountTurnsOfSecondJob(turns, {2, false, 1}, 1), 1);
+}
+
+TEST(RankTurnsTest, JobsShareTheCallsWhateverTheirNumberOfRanks) {
+  for (const bool has_high_priority : {false, true}) {
+    RankTurns turns;
+    EXPECT_NEAR(CountTurnsOfSecondJob(turns, {2, has_high_priority, 400}, 1600),
+                has_high_priority ? 1500 : 800, 10);
+  }
+}
+
 }  // namespace
 }  // namespace hulmesh::internal
