@@ -19,6 +19,11 @@ constexpr std::size_t kMinReleasedChunkCount = 12;
 constexpr int kMinPipeBytes = 64 << 10;
 constexpr int kLargePipeBytes = 512 << 10;
 
+std::size_t& GetThreadThreshold() {
+  thread_local std::size_t byte_count = kMinSplicedBytes;
+  return byte_count;
+}
+
 bool& ReleasesChunksEarly() {
   static bool releases_chunks_early = false;
   return releases_chunks_early;
@@ -95,7 +100,7 @@ Pipe& GetPipe() {
 
 bool SpliceSender::SendParts(BufferedSocket& socket, std::span<const ByteView> parts,
                              std::span<const ChunkReference> chunks) {
-  const bool is_spliced = GetTotalSize(parts) >= kMinSplicedBytes && GetPipe().IsOpen();
+  const bool is_spliced = GetTotalSize(parts) >= GetThreadThreshold() && GetPipe().IsOpen();
   if (sent_chunks_.size() >= (is_spliced && !ReleasesChunksEarly() ? kMinReleasedChunkCount : 1)) {
     ReleaseReceivedChunks(socket);
   }
@@ -111,6 +116,8 @@ bool SpliceSender::SendParts(BufferedSocket& socket, std::span<const ByteView> p
 }
 
 void SpliceSender::EnlargeThreadPipe() { GetPipe().Enlarge(); }
+
+void SpliceSender::SetThreadThreshold(std::size_t byte_count) { GetThreadThreshold() = byte_count; }
 
 void SpliceSender::ReleaseChunksEarly() { ReleasesChunksEarly() = true; }
 

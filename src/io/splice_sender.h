@@ -15,6 +15,8 @@ class SpliceSender {
   // Lets this thread splice a whole frame in one call. A user's pipes share a quota, which would
   // last for only 128 such threads.
   static void EnlargeThreadPipe();
+  // Makes this thread copy the frames below `byte_count`, instead of those below 16 KiB.
+  static void SetThreadThreshold(std::size_t byte_count);
   // Saves 0.3 MB a node for one more system call in a splice. Requires a single thread.
   static void ReleaseChunksEarly();
 

@@ -13,6 +13,10 @@
 namespace hulmesh {
 namespace {
 
+// A data thread's small frames are in its cache, and a spliced one makes the next bypass that
+// cache. Measurements: journal/decode-handoffs.md.
+constexpr std::size_t kMinSplicedBytes = 36 << 10;
+
 // Spares the first step, and the first one after a pause, its page faults. The data threads of a
 // host take at most a sixteenth of its available memory. Measurements: journal/first-step.md.
 void ReservePoolMemory(const std::stop_token& stop_token, const ClusterConfig& config,
@@ -120,6 +124,7 @@ void DataThread::Run(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), fmt::format("data-{}", index_).c_str());
   ChunkPool::PreferHugePagesOnThisThread();
   SpliceSender::EnlargeThreadPipe();
+  SpliceSender::SetThreadThreshold(kMinSplicedBytes);
   try {
     RunPlanes(stop_token);
   } catch (const std::exception&) {
