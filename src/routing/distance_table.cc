@@ -24,16 +24,17 @@ void MultiplyCosts(std::span<const Cost> costs, const std::uint16_t* HWY_RESTRIC
 
 // Bellman-Ford in place with Yen's ordering: sweeps alternate between the links to lower and to
 // higher machines, until one lowers no distance by more than `tolerance`. That doubles with each of
-// the later sweeps, which only correct a few paths that zigzag.
+// the later sweeps, which only correct a few paths that zigzag. All columns get the same sweeps, so
+// that the result does not depend on the vector width.
 void RelaxBlock(const LinkGraph& graph, const Cost* HWY_RESTRICT link_costs, Cost tolerance,
                 Cost* HWY_RESTRICT block) {
   constexpr std::size_t kWidth = DistanceTable::kColumnCount;
   const hn::CappedTag<Cost, kWidth> tag;
-  for (std::size_t lane = 0; lane < kWidth; lane += hn::Lanes(tag)) {
-    Cost* const lanes = block + lane;
-    for (int sweep = 0;; ++sweep) {
-      auto change = hn::Zero(tag);
-      for (const LinkGraph::LinkGroup& group : graph.GetSweep(sweep % 2)) {
+  for (int sweep = 0;; ++sweep) {
+    auto change = hn::Zero(tag);
+    for (const LinkGraph::LinkGroup& group : graph.GetSweep(sweep % 2)) {
+      for (std::size_t lane = 0; lane < kWidth; lane += hn::Lanes(tag)) {
+        Cost* const lanes = block + lane;
         const auto extend_path = [&](int index) HWY_ATTR {
           return hn::Add(hn::Load(tag, lanes + group.receivers[index] * kWidth),
                          hn::Set(tag, link_costs[group.links[index]]));
@@ -45,10 +46,10 @@ void RelaxBlock(const LinkGraph& graph, const Cost* HWY_RESTRICT link_costs, Cos
         hn::Store(best, tag, row);
         change = hn::Max(change, hn::Sub(previous, best));
       }
-      const auto threshold =
-          static_cast<Cost>(std::min(tolerance << std::clamp(sweep - 2, 0, 4), kMaxLinkCost));
-      if (sweep > 0 && hn::AllFalse(tag, hn::Gt(change, hn::Set(tag, threshold)))) break;
     }
+    const auto threshold =
+        static_cast<Cost>(std::min(tolerance << std::clamp(sweep - 2, 0, 4), kMaxLinkCost));
+    if (sweep > 0 && hn::AllFalse(tag, hn::Gt(change, hn::Set(tag, threshold)))) break;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "routing/step_accounting.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
 #include <numeric>
@@ -110,6 +111,20 @@ TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {
   StepAccounting parallel = MakeAccounting(config, 3);
   EXPECT_EQ(RunSkewedStep(serial, config, 0, 5).combine_bytes,
             RunSkewedStep(parallel, config, 0, 5).combine_bytes);
+}
+
+TEST(StepAccountingTest, ResultDoesNotDependOnVectorWidth) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 5, 6}));
+  const auto run_step = [&] {
+    StepAccounting accounting = MakeAccounting(config);
+    return RunSkewedStep(accounting, config, 0, 5, 64).combine_bytes;
+  };
+  const std::vector expected_bytes = run_step();
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_TRUE(run_step() == expected_bytes) << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(AdaptivePolicyTest, BalancesHotPortsFromFirstStepOfEachLayerAndAfterShift) {
