@@ -122,6 +122,10 @@ void PacedBatch::SetSchedule(Time now, const SendSchedule& schedule) {
                   {timeout, get_count(schedule.released_share)},
                   {timeout + ConvertToDuration(schedule.remaining_seconds), get_count(1)}}};
   expected_duration_ = ConvertToDuration(schedule.expected_seconds);
+  // Flat trees have more links, and gain little in a step that its pace makes long.
+  if (schedule.expected_seconds < kMinGuidedSeconds) return;
+  depth_weight_ =
+      std::min(depth_weight_, ComputeDepthWeight(context_, IsSmall(), due_points_[2].time - now));
 }
 
 double PacedBatch::GetDueCount(Time time) const {

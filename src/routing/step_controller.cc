@@ -49,6 +49,8 @@ constexpr double kLoadRatioDecay = 0.01;
 constexpr double kNegligibleSolverShare = 0.05;
 // For its feedback, a step takes at most this multiple of its busiest link's time.
 constexpr double kMaxFeedbackFactor = 2;
+// With a bound above this ratio, the promise is far out of reach and feedback is worth no time.
+constexpr double kMaxStretchedRatio = 1.4;
 
 }  // namespace
 
@@ -215,6 +217,8 @@ double StepController::GetFeedbackSeconds(bool is_solving) const {
   const double count = ComputeRoundTripCount();
   const double seconds =
       count * ConvertToSeconds(std::max(round_trip_time_, levels_.round_trip_time));
+  if (std::max(mean_load_ratio_, bound_ratio_) > kMaxStretchedRatio)
+    return std::min(seconds, context_.options.paced_share * expected_seconds_);
   const double max_seconds = kMaxFeedbackFactor * expected_seconds_;
   if (!is_solving) return std::min(max_seconds, seconds);
   // If the feedback will be too short, no token may precede the solver's prices.

@@ -71,7 +71,7 @@ def assert_within_limit(steps):
 
 
 def mark_known_miss(*values, reason):
-    """Not strict, since the trees, and so the steps that miss, depend on the CPU's vector width."""
+    """Not strict, since the steps that miss may depend on the rounding of the C library's `exp`."""
     return pytest.param(*values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError))
 
 
@@ -82,9 +82,7 @@ def test_random_scenario_is_within_the_limit(run_plan, seed):
     assert_within_limit(run_plan("--workload", "random", "--seed", seed, "--steps", 2)["steps"])
 
 
-@pytest.mark.parametrize(
-    "seed", [3006, 3008, mark_known_miss(3011, reason="NW11: 1.21, optimizer 1.08")]
-)
+@pytest.mark.parametrize("seed", [3006, 3008, 3011])
 def test_random_scenario_is_within_the_limit_with_late_prices(run_plan, seed):
     """A price update is as slow as on saturated CPUs, so a step lasts one or two round trips."""
     flags = ("--workload", "random", "--seed", seed, "--steps", 4, "--link-latency", "5ms")
@@ -153,16 +151,35 @@ def test_first_pass_of_uneven_short_steps_keeps_the_limit_without_waiting(run_pl
     assert max(step["load_ratio"] for step in steps) <= 1.2
 
 
-def test_steps_on_changing_thirds_of_the_ranks_keep_the_limit(run_plan, tmp_path):
+def plan_changing_thirds(run_plan, tmp_path, link_rate):
+    """Returns the largest load ratio of steps whose tokens are on another third of the ranks."""
     log_weights = np.log(np.where(np.arange(27) == 5, 7.5, 1))
     scores = log_weights + np.random.default_rng(0).gumbel(size=(12, 27, 48, 27))
     trace = np.argsort(-scores)[..., :4]
     trace[np.arange(27) // 9 != np.arange(12)[:, None] % 3] = -1
     np.save(tmp_path / "trace.npy", trace)
-    flags = "--torus 3x3x3 --experts 27 --layers 1 --dispatch-dtype bf16 --link-rate 2Mbit"
+    flags = f"--torus 3x3x3 --experts 27 --layers 1 --dispatch-dtype bf16 --link-rate {link_rate}"
     report = run_plan(*flags.split(), "--trace", "trace.npy", "--optimize", 0, compression="on")
+    return max(step["load_ratio"] for step in report["steps"])
+
+
+def test_long_steps_on_changing_thirds_of_the_ranks_keep_the_limit(run_plan, tmp_path):
     # If the root takes another third for the same demand, some steps have over 1.1.
-    assert max(step["load_ratio"] for step in report["steps"]) <= 1
+    assert plan_changing_thirds(run_plan, tmp_path, "2Mbit") <= 1
+
+
+@pytest.mark.xfail(reason="NW862: the prices are for all thirds", raises=AssertionError)
+def test_short_steps_on_changing_thirds_of_the_ranks_keep_the_limit(run_plan, tmp_path):
+    assert plan_changing_thirds(run_plan, tmp_path, "20Mbit") <= 1.2
+
+
+@pytest.mark.xfail(reason="NW863: all its backups take one link", raises=AssertionError)
+def test_short_step_of_one_source_keeps_the_limit(run_plan, tmp_path):
+    trace = np.argsort(np.random.default_rng(0).random((3, 27, 64, 27)))[..., :4]
+    trace[2, 1:] = -1
+    np.save(tmp_path / "trace.npy", trace)
+    flags = "--torus 3x3x3 --experts 27 --layers 1 --link-rate 1Gbit --optimize 0"
+    assert run_plan(*flags.split(), "--trace", "trace.npy")["steps"][2]["load_ratio"] <= 1.2
 
 
 def test_batches_of_eight_tokens_follow_prices(run_plan):

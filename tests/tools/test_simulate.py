@@ -35,7 +35,6 @@ def test_same_seed_gives_same_report_with_a_crash(run_hulmesh, tmp_path):
     assert all(step["time_ratio"] >= 1 for step in steps)
 
 
-@pytest.mark.xfail(reason="NW43: the steps are held and stretched", raises=AssertionError)
 def test_steps_on_a_ring_with_long_round_trips_fit_a_short_timeout(run_hulmesh, tmp_path):
     """In virtual time, version 0.3.0 needs 0.25-0.38 s for these steps."""
     flags = "--torus 16x1x1 --experts 32 --top-k 2 --tokens 256 --link-latency 5ms"
