@@ -79,6 +79,6 @@ Requests and waves each have one more field.
 
 ## Test
 
-`test_random_scenario_is_within_the_limit_with_late_prices` in `tests/tools/test_plan.py`. Its seed 3011, seed 103 of `test_random_scenario_is_within_the_limit`,
+`test_random_scenario_is_within_the_limit_with_late_prices` in `tests/tools/test_plan.py`. Its seed 3011 passes since [stretched steps have deep trees](../routing-layer-demand.md#other-attempts-on-the-load-limit). Seed 103 of `test_random_scenario_is_within_the_limit`
 and `test_short_step_keeps_the_load_promise_during_a_slowdown` in `tests/tools/test_simulate.py` are expected failures.
 `test_step_with_late_prices_and_a_low_mean_link_load_is_not_held` in `tests/tools/test_plan.py` fails with attempt 4.

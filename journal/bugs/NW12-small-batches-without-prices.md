@@ -42,5 +42,4 @@ In `simulate --tokens 8`, a layer's first step takes 129 ms where it took 64. La
 ## Test
 
 `test_batches_of_eight_tokens_follow_prices` in `tests/tools/test_plan.py`. `test_every_step_of_eight_tokens_keeps_the_load_promise` is an expected failure without compression.
-It is not strict, nor are those of NW11: its case with compression missed on one CPU and passed on another, with the same code. `RelaxBlock` ends its
-sweeps for one vector of columns at a time, so its approximate distances depend on the vector width.
+[Three further attempts](../routing-layer-demand.md#other-attempts-on-the-load-limit) failed.

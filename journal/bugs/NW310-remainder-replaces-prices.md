@@ -24,10 +24,7 @@ A load ratio that rests on under 1% of a step's tokens no longer counts as a mis
 
 The first guess was that a change of the graph should not count as new demand. In the planner, with a random fault and 10 ms a hop, that saved 1% of the sending time, and 5 of 72 later steps missed instead of 3.
 
-## Open
-
-One step on that ring once had a load ratio of 2.11. It did not recur in 150 steps, whose largest was 1.42. On a loaded host, the price updates of a data thread sometimes ended when only 2 to 7 of the 8 sources
-had started, and stored prices for those. That may be its cause, but no such step was followed by a bad one.
+[NW310-r](NW310-r-rounds-of-some-sources.md) continues this entry.
 
 ## Test
 

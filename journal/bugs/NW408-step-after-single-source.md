@@ -1,7 +1,5 @@
 # NW408: the step after one with a single source exceeds the load limit
 
-**Open.**
-
 ## Found by
 
 A test of link loads on real processes.
@@ -12,8 +10,16 @@ After a step in which one rank has tokens, a skewed step of all ranks has a load
 
 ## Cause
 
-As read from the code: the step of one source stores its prices as the layer's (`StepController::StoreLevels`). The next step is too short for feedback, and its sources never discard prices because they are for other sources.
+The step of one source stores its prices as the layer's (`StepController::StoreLevels`). The next step is too short for feedback, and its sources never discard prices because they are for other sources.
+
+## Fix
+
+The root keeps the layer's whole demand, and stores a round's prices only if the round was typical of it. The case has 1.05, as without the step of one source. See [the design](../routing-layer-demand.md).
+
+## Cost
+
+About 100 KB for each layer at the root. A short step of one source runs on the prices of all; see [NW863](NW863-short-step-of-one-source.md).
 
 ## Test
 
-`test_step_after_one_with_a_single_source_meets_the_load_limit` in `tests/network/test_open_routing_bugs.py`, an expected failure.
+`AdaptivePolicyTest.StepOfFewSourcesDoesNotReplaceTheLayersPrices`.

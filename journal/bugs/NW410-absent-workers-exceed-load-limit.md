@@ -1,7 +1,5 @@
 # NW410: replicas without a worker exceed the load limit
 
-**Open.**
-
 ## Found by
 
 A test of link loads on real processes.
@@ -12,8 +10,16 @@ If each expert has a second replica whose worker is absent, the load ratio is 1.
 
 ## Cause
 
-As read from the code: sources avoid absent workers, but `PriceSolver::AddSource` does not. Its prices are for traffic that is split over both replicas.
+Sources avoid absent workers, but `PriceSolver::AddSource` does not. Its prices are for traffic that is split over both replicas.
+
+## Fix
+
+Samples name their avoided hosts. The solver, both estimates and the rotation of ports take their hosts from the function that routes use. The case has 0.86 against 0.85. See [the design](../routing-layer-demand.md).
+
+## Cost
+
+The set of those hosts, once in each request or report.
 
 ## Test
 
-`test_unusable_replicas_keep_the_load_limit[absent_workers]` in `tests/network/test_open_routing_bugs.py`, an expected failure.
+`AdaptivePolicyTest.PricesAreForTheHostsThatTheSourcesUse`.
