@@ -440,6 +440,27 @@ TEST(RouteTest, TokensThatAFaultHasLeftDoNotChangeTheLayersPrices) {
   EXPECT_NE(router->GetLinkWeights(), weights);
 }
 
+TEST(RouteTest, OverlappingStepsDoNotExtendOneRoundWithoutEnd) {
+  const ClusterConfig config = MakeConfig({3, 3, 3}, Policy::kAdaptive);
+  const auto router = MakeIsolatedRouter(config, MakeHealthyView(config.topology), 0, true);
+  constexpr std::size_t kTokenCount = 2000;
+  const std::vector<ExpertId> expert_ids(kTokenCount * config.top_k, 5);
+  Time now{};
+  std::unique_ptr<BatchRouter> previous;
+  std::vector<Duration> durations;
+  for (std::uint64_t index = 0; index < 12; ++index) {
+    auto batch = router->BeginBatch(
+        {.job = 1, .index = index},
+        {.placement = MakeSharedPlacement(config), .expert_ids = expert_ids, .source_count = 1},
+        false, now);
+    if (previous) RouteTokens(*router, *previous, now);
+    RouteTokens(*router, *batch, now, kTokenCount / 2);
+    durations.push_back(batch->GetExpectedDuration());
+    previous = std::move(batch);
+  }
+  EXPECT_LT(std::ranges::max(durations), 3 * durations.front());
+}
+
 TEST(RouteTest, HolderBehindASlowLinkLosesItsRank) {
   const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
   NetworkView view = MakeHealthyView(config.topology);

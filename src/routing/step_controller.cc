@@ -22,6 +22,9 @@ constexpr float kMinStartedShare = 0.9F;
 // Under half of them, a gap of this length between two starts does not mean that the others are
 // idle.
 constexpr Duration kMaxStartGap = std::chrono::milliseconds(10);
+// A round with this many batches for each source takes no new step, so overlapping steps end it
+// too.
+constexpr int kMaxBatchesPerSource = 2;
 // A step whose sources send nothing during this many price updates is left alone.
 constexpr int kMaxIdleReportCount = 16;
 // The load ratio that the router promises for skewed steps.
@@ -71,7 +74,9 @@ StepController::StepController(RoutingContext& context, const Request& request, 
       stalled_terms_(context.GetLinkIdCount()) {}
 
 bool StepController::CanMerge(const Request& request) const {
-  return (is_priced_ && !request_.is_optional && (!is_sending_finished_ || IsHolding())) ||
+  const bool is_full = sample_count_ >= kMaxBatchesPerSource * request_.source_count;
+  return (is_priced_ && !is_full && !request_.is_optional &&
+          (!is_sending_finished_ || IsHolding())) ||
          std::ranges::all_of(request.steps,
                              [&](const RoutingStepId& step) { return steps_.contains(step); });
 }

@@ -29,7 +29,7 @@ class StepController {
   StepController(RoutingContext& context, const Request& request, LayerLevels levels,
                  bool is_priced, std::uint32_t first_price_update, Time now);
 
-  // False if `request` has a new step, and this round would give that no feedback.
+  // False if `request` has a new step, and this round is full or would give that no feedback.
   [[nodiscard]] bool CanMerge(const Request& request) const;
   // Takes the steps and the flags of each request. Sources with unequal batches classify a step
   // differently.
