@@ -22,4 +22,4 @@ The set of those hosts, once in each request or report.
 
 ## Test
 
-`AdaptivePolicyTest.PricesAreForTheHostsThatTheSourcesUse`.
+`AdaptivePolicyTest.AvoidedReplicasLoadTheLinksLikeAbsentOnes`.

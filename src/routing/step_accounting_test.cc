@@ -199,21 +199,26 @@ TEST(AdaptivePolicyTest, JobsAreConcurrentAlthoughMostAreIdle) {
     EXPECT_GT(RunSkewedStep(accounting, config, 0, 5, 400, 9).price_update_count, 6) << step;
 }
 
-TEST(AdaptivePolicyTest, PricesAreForTheHostsThatTheSourcesUse) {
+TEST(AdaptivePolicyTest, AvoidedReplicasLoadTheLinksLikeAbsentOnes) {
   ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
-  config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 2);
-  AccountingOptions options;
-  options.avoided_hosts.Insert(config.MakePlacement().GetHosts(0, 5).back());
-  for (const int token_count : {32, kTokenCount}) {
-    StepAccounting accounting(config, options);
-    for (int step = 0; step < 3; ++step) {
-      const PlannedTraffic traffic = RunSkewedStep(accounting, config, 0, 5, token_count);
-      EXPECT_LT(ComputeCombineRatio(traffic, MakeHealthyView(config.topology)) * kTokenCount /
-                    token_count,
-                1.2)
-          << token_count << " " << step;
+  const auto measure_busiest_link = [&](bool has_replicas) {
+    AccountingOptions options;
+    config.placement = {std::vector<ExpertId>(config.GetMachineCount(), kNoExpert)};
+    for (ExpertId expert = 0; expert < kExpertCount; ++expert) {
+      const int host = 2 * expert + (expert / 2 + expert / 8) % 2;
+      config.placement[0][host] = expert;
+      if (has_replicas) config.placement[0][host ^ 1] = expert;
+      options.avoided_hosts.Insert(host ^ 1);
     }
-  }
+    StepAccounting accounting(config, options);
+    double bytes = 0;
+    for (const int token_count : {32, 32, 100}) {
+      bytes += static_cast<double>(
+          std::ranges::max(RunSkewedStep(accounting, config, 0, 5, token_count).combine_bytes));
+    }
+    return bytes;
+  };
+  EXPECT_LT(measure_busiest_link(true), 1.03 * measure_busiest_link(false));
 }
 
 TEST(AdaptivePolicyTest, NewHotHostGetsThePriorInsteadOfTheLayersPrices) {
