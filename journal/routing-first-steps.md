@@ -48,4 +48,9 @@ What remains is noise: a link of those steps has 16 to 60 records. Decode does s
 
 ## Real processes
 
-REAL
+`bench` on 32 idle cores, alternating three times with version 0.5.0, before the estimate allowed for unequal ports:
+
+| Decode on 4x4x1, ms | 0.5.0 | Now |
+|---|---|---|
+| Median pass | 294, 299, 305 | 316, 314, 312 |
+| Slowest pass | 1,462, 1,433, 1,440 | 480, 415, 403 |

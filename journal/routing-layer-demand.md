@@ -57,4 +57,5 @@ Jobs that use different layers at one time get prices for each layer's demand, a
 | Seed 3011 at 5 ms a link | Sources flattened their trees for the busiest link's time, although the pace made the step twice as long, and the solver did not. They now use the pace | 1.13-1.17 against 1.25-1.31; kept |
 | A ring with long round trips | No time for feedback above a bound of 1.4 | See [NW43](bugs/NW43-stretch-fails-short-timeouts.md); kept |
 | Seed 103, where the optimizer has 1.19 | Twice and three times the round robin under price updates | 1.22-1.25 against 1.23-1.25; no fewer misses on 12 other seeds |
+| 12 seeds at 25 ms a hop, with 10 of 36 steps above 1.2, achievable or not | Twice the round robin; a steeper prior; more noise | 10, 12 and 12 |
 | 8 uncompressed tokens | A stronger rotation of ports; 40% of the feedback; both | 9, 11 and 9 of 48 steps above 1.2, against 8 |
