@@ -48,10 +48,11 @@ etcd does not sync its commit index, and `--force-new-cluster` discards the entr
 | Option | Verdict |
 |---|---|
 | Always commit those entries in the copy | A deposed leader has entries that the other two have replaced. Its outcome would contradict an acknowledged one |
-| Commit them if the recovered member had no entry of a later term | Built first. It needs only one old member, but a backup lacks the later term, and no check can tell a backup from a disk. That gave a wrong outcome |
-| **Import those that two members have** | Chosen. A committed entry stays on two members, so none differs from an entry that two have. The recovered member counts as one |
+| Import them if the recovered member had no entry of a later term | It needs only one old member, and is right for that member's latest data. A backup lacks the later term, and no check can tell a backup from a disk |
+| Import those that two members have | A committed entry stays on two members, so none differs from an entry that two have. The recovered member counts as one. Alone, it loses the last acknowledged step if only one member returns after a power loss ([ST880](bugs/ST880-only-returning-member-loses-last-outcome.md)) |
+| **Either of the two** | Chosen. The first covers one returning member, and the second a survivor of a later term. The wrong outcome needs a backup, which the guarantees exclude; the loss needed only a late host |
 
-The last option was first rejected because the first member's data would have to stay until the second returns. But its hashes suffice, since the second has the content.
+The second rule was first rejected because the first member's data would have to stay until the second returns. But its hashes suffice, since the second has the content.
 A backup can still be one of the two. It then has the entry from the leader of its own term, which commits it, unless the backup was taken while a later leader was repairing that log.
 
 ### Until the import

@@ -14,14 +14,13 @@ After `recover`, the two old members acknowledged 30 steps and were killed. `up`
 
 ## Fix
 
-`recover` and the import each run a second copy of a member's data, in which those entries are committed, and record the hashes of their outcomes in etcd. An outcome is copied once two members have recorded it.
+`recover` and the import each run a second copy of a member's data, in which those entries are committed, and record the hashes of their outcomes in etcd. An outcome is copied if two members have recorded it, or if the recovered member had no entry of a later Raft term.
 See [the design](../etcd-recovery.md#entries-after-the-stored-commit-index).
-
-The first fix instead compared Raft terms with the recovered member. That took its data as the latest state of the third voter, which is false for a backup: `up` then copied the uncommitted outcome of a deposed leader.
 
 ## What remains
 
-An outcome after the commit index of the only member that ever returns is not copied. Its log is the same whether the two others have committed or replaced that outcome, so this is [U1](U1-recovery-lacks-missed-entries.md).
+The comparison of terms takes the recovered data as the latest state of the third voter, which is false for a backup: `up` then copies the uncommitted outcome of a deposed leader.
+Removing that comparison was tried, and [lost an acknowledged step](ST880-only-returning-member-loses-last-outcome.md). The two cases leave the same files, so no rule is right in both.
 
 ## Cost
 
@@ -29,4 +28,4 @@ A second copy and start of etcd for a member that has crashed, also in `recover`
 
 ## Test
 
-`test_outcomes_after_the_stored_commit_index_are_copied`, `test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied`, with and without a backup, in `tests/etcd/test_recovery_branches.py`.
+`test_outcomes_after_the_stored_commit_index_are_copied`, `test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it` and `test_uncommitted_outcome_of_a_deposed_leader_is_not_copied`, whose case with a backup is an expected failure, in `tests/etcd/test_recovery_branches.py`.

@@ -87,7 +87,24 @@ def test_outcomes_after_the_stored_commit_index_are_copied(create_hosts, tmp_pat
     assert_outcomes_are_known(hosts, steps)
 
 
-@pytest.mark.parametrize("uses_backup", [False, True])
+def test_last_outcome_of_the_only_returning_member_is_copied(create_hosts, tmp_path):  # ST880
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    steps = run_steps_and_kill_members(hosts, "bc")
+    shutil.rmtree(tmp_path / "b/etcd/1/data")
+    hosts.run("a", "recover", "--accept-loss")
+    start_recovered_member(hosts, "a")
+    hosts.assert_refused("c", "Delete ", "up")
+    shutil.rmtree(tmp_path / "c/etcd/2/data")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    assert_outcomes_are_known(hosts, steps)
+
+
+@pytest.mark.parametrize(
+    "uses_backup",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="ST581"))],
+)
 def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path, uses_backup):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")

@@ -21,9 +21,10 @@ struct TailRecord {
 };
 
 // The other old member may import the same chunk at the same time, with more or fewer outcomes.
-// Returns the number of added outcomes.
-std::uint64_t MergeChunk(const HistoryReader& destination, std::uint64_t chunk,
-                         const std::vector<Outcome>& outcomes) {
+// Returns the number of added outcomes, or nothing if `requires_same_calls` and a call differs.
+std::optional<std::uint64_t> MergeChunk(const HistoryReader& destination, std::uint64_t chunk,
+                                        const std::vector<Outcome>& outcomes,
+                                        bool requires_same_calls) {
   const std::string key = MakeKey(KeySpace::kArchive, chunk);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const EtcdResponse response = destination.RunRequest({.reads = {{key}}});
@@ -33,7 +34,11 @@ std::uint64_t MergeChunk(const HistoryReader& destination, std::uint64_t chunk,
     const std::size_t previous_count = merged.size();
     for (const Outcome& outcome : outcomes) {
       const auto stored = std::ranges::lower_bound(merged, outcome.step, {}, &Outcome::step);
-      if (stored == merged.end() || stored->step != outcome.step) merged.insert(stored, outcome);
+      if (stored == merged.end() || stored->step != outcome.step) {
+        merged.insert(stored, outcome);
+      } else if (requires_same_calls && stored->call != outcome.call) {
+        return std::nullopt;
+      }
     }
     if (merged.size() == previous_count) return 0;
     AppendChunk(chunk, merged, request);
@@ -70,8 +75,10 @@ std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader
     range.limit = kPageChunkCount;
     const auto merge_entry = [&](const KeyValue& entry) {
       if (entry.key < range.begin || entry.key >= range.end) return;
-      imported_count += MergeChunk(destination, ParseKeyNumber(entry.key),
-                                   Decode<std::vector<Outcome>>(entry.value));
+      imported_count +=
+          MergeChunk(destination, ParseKeyNumber(entry.key),
+                     Decode<std::vector<Outcome>>(entry.value), /*requires_same_calls=*/false)
+              .value_or(0);
     };
     while (true) {
       const EtcdResponse page = source.RunRequest({.reads = {range}});
@@ -104,12 +111,17 @@ std::uint64_t ImportOutcomeTail(const LogLimits& limits, const OutcomeTail& tail
   const RangeSet& skipped_steps = destination.GetReplica().GetRegistry().results.skipped_steps;
   std::map<std::uint64_t, std::vector<Outcome>> chunks;
   for (const Outcome& outcome : tail.outcomes) {
-    if (skipped_steps.Contains(outcome.step) && other_hashes.contains(HashBytes(Encode(outcome))))
+    if (skipped_steps.Contains(outcome.step) &&
+        (tail.is_uncontradicted || other_hashes.contains(HashBytes(Encode(outcome))))) {
       chunks[outcome.step / limits.archive_chunk_length].push_back(outcome);
+    }
   }
   std::uint64_t imported_count = 0;
-  for (const auto& [chunk, outcomes] : chunks)
-    imported_count += MergeChunk(destination, chunk, outcomes);
+  for (const auto& [chunk, outcomes] : chunks) {
+    const auto added_count = MergeChunk(destination, chunk, outcomes, /*requires_same_calls=*/true);
+    if (!added_count) break;
+    imported_count += *added_count;
+  }
   return imported_count;
 }
 

@@ -16,11 +16,14 @@ std::uint64_t ImportSkippedOutcomes(const LogLimits& limits, const HistoryReader
 struct OutcomeTail {
   int member = 0;
   std::vector<Outcome> outcomes;
+  bool is_uncontradicted = false;  // The two other members cannot have committed another entry.
 };
 
 // Records the hashes of `tail` in `destination`, under etcd's id of its member. Then copies those
 // of its skipped outcomes that another member has recorded too: a committed outcome stays on two
-// members, so none can differ from one that two others have. Returns the number of added outcomes.
+// members, so none can differ from one that two others have. Of an uncontradicted tail it copies
+// all up to the first step that has another call, so no call gets two outcomes. Returns the number
+// of added outcomes.
 std::uint64_t ImportOutcomeTail(const LogLimits& limits, const OutcomeTail& tail,
                                 std::string_view member_id, const HistoryReader& destination);
 

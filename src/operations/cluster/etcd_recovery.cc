@@ -40,6 +40,11 @@ std::string MakeCurrentMemberKey(std::string_view member_id) {
   return fmt::format("current_member/{}", member_id);
 }
 
+// Has the term of the last entry of the member from which a log with `registry` was recovered.
+std::string MakeRecoveredTermKey(const Registry& registry) {
+  return fmt::format("recovered_term/{}", registry.recovery_position);
+}
+
 struct CurrentMemberRecord {
   std::int32_t member = 0;
   std::int32_t host_index = 0;  // From which it moves.
@@ -214,22 +219,25 @@ std::vector<Outcome> ReadLastOutcomes(const StateDirectory& state_directory,
 // Returns the number of added outcomes.
 std::uint64_t ImportTail(const StateDirectory& state_directory, int member,
                          std::vector<Outcome> last_outcomes, std::uint64_t committed_step_count,
-                         const HistoryReader& current) {
+                         bool is_uncontradicted, const HistoryReader& current) {
   std::erase_if(last_outcomes,
                 [&](const Outcome& outcome) { return outcome.step < committed_step_count; });
-  return ImportOutcomeTail({}, {member, std::move(last_outcomes)},
+  return ImportOutcomeTail({}, {member, std::move(last_outcomes), is_uncontradicted},
                            ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id,
                            current);
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member) {
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member,
+                              std::uint64_t last_term) {
   const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   const LogRecovery recovery =
       PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
                       ReadWallClock() / std::chrono::milliseconds(1), member);
   for (const EtcdRequest& request : recovery.requests) etcd.RunRequest(request);
   etcd.RunRequest(
-      {.puts = {{kRecoveredSettingsKey, Encode(true)}, {kRecoveredDeploymentKey, Encode(true)}},
+      {.puts = {{kRecoveredSettingsKey, Encode(true)},
+                {kRecoveredDeploymentKey, Encode(true)},
+                {MakeRecoveredTermKey(reader.GetReplica().GetRegistry()), Encode(last_term)}},
        .deletions = {MakeCurrentMemberRange()}});
   const HistoryReader check(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
@@ -258,6 +266,16 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
   }
 }
 
+// Returns whether no entry that was committed can differ from `tail`, of a log with `registry`.
+// Only a later term could have replaced one, with the two other members as its quorum. The
+// recovered one of them would then have an entry of that term.
+bool IsTailUncontradicted(const EtcdLogTail& tail, const Registry& registry,
+                          const HistoryReader& current) {
+  const EtcdResponse response = current.RunRequest({.reads = {{MakeRecoveredTermKey(registry)}}});
+  return !response.values.empty() &&
+         Decode<std::uint64_t>(response.values[0].value) <= tail.last_term;
+}
+
 // Imports the outcomes up to the stored commit index, and then those of the log's tail. Returns
 // their number.
 std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -265,20 +283,25 @@ std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const Clus
                                const HistoryReader& current) {
   std::uint64_t imported_count = 0;
   LogHead head;
+  bool is_uncontradicted = false;
   // The caller may itself be the process of the member's pid file.
   const fs::path pid_path =
       StateDirectory(GetScratchPath(state_directory, member)).GetEtcdPidPath(member);
   // If the member's log has its removal, the quorum that has removed it has all its outcomes.
-  const bool has_run = ReadIsolatedCopy(state_directory, config, member, executable, pid_path,
-                                        /*commits_tail=*/false, [&](const HistoryReader& old) {
-                                          imported_count = ImportSkippedOutcomes({}, old, current);
-                                          head = old.GetHead();
-                                        });
+  const bool has_run =
+      ReadIsolatedCopy(state_directory, config, member, executable, pid_path,
+                       /*commits_tail=*/false, [&](const HistoryReader& old) {
+                         imported_count = ImportSkippedOutcomes({}, old, current);
+                         head = old.GetHead();
+                         is_uncontradicted = IsTailUncontradicted(
+                             ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)),
+                             old.GetReplica().GetRegistry(), current);
+                       });
   if (has_run && head.cluster_id == current.GetHead().cluster_id) {
     imported_count +=
         ImportTail(state_directory, member,
                    ReadLastOutcomes(state_directory, config, member, executable, pid_path),
-                   head.cursor.decided_step_count, current);
+                   head.cursor.decided_step_count, is_uncontradicted, current);
   }
   fs::remove_all(GetScratchPath(state_directory, member));
   return imported_count;
@@ -309,8 +332,10 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
                     error.what()));
   }
   const auto rewrite_copy = [&](BlockingEtcdClient& etcd) {
-    result = RewriteLog(config, etcd, member);
+    result = RewriteLog(config, etcd, member,
+                        ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).last_term);
     ImportTail(state_directory, member, last_outcomes, result.known_step_count,
+               /*is_uncontradicted=*/false,
                HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));
     DeleteCorruptEntries(scratch, member);
     WriteUntilSnapshot(GetEtcdDataPath(scratch, member), etcd);
