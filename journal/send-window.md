@@ -6,7 +6,7 @@ The [memory bounds](memory-bounds.md) halved a job's window for each round trip 
 
 - A full worker drops rows for a whole expert call, while another worker's results arrive. Each halving then stayed, and a step took [12 to 27 calls](bugs/JB801-other-results-collapse-window.md) instead of 2.
 - The window grew only with results, so a small one needed many slow calls to recover.
-- Two-call steps had got the fixed window of one-call steps. A large dispatch then needed a dozen round trips: 2.5 s instead of 0.6 s at a link latency of 25 ms, on a loaded host.
+- Two-call steps had got the fixed window of one-call steps. A large dispatch then needed a dozen round trips: 1.46 s instead of 0.33 s at a link latency of 25 ms.
 
 ## Options
 

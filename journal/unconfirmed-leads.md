@@ -9,6 +9,7 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch.
 - A rank that dispatches with another layer or label and dies before its report may leave its tokens in the hosts' `received`, with no `MISMATCH`.
 - An evicted node that does not know it yet can serve a fetch of a released result.
+- Seen: the call of a client without a `model_id` that has ended can start with its successor's model, and fails with `MODEL_MISMATCH`. The simulator's checker knows no cause for that (1 of 4,400 seeds).
 - Seen: `status` shows no problem while a non-durable job's model has no worker at all.
 - A majority whose epoch omits machines on probation may alternate with a side that is larger than that epoch, as in NW800.
 - Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.

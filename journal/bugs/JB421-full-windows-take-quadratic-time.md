@@ -28,7 +28,16 @@ Durable jobs had a second cause: each commit visited all open calls, which took 
 | `BackupSource`, `DemandRecorder`, `ReportAggregator` | Nothing |
 | `NonDurableCalls` | A job whose client is lost |
 
-On a loaded host, a step of 32 durable jobs with full windows costs 1.03 times the CPU time of one with 16 in flight, and a step of 256 jobs 1.42 times. Those complete in 18 s.
+The nodes' CPU milliseconds a step, in three alternating runs of `experiments/send_window.py` on 32 idle cores, before (83f5a19d) and after:
+
+| Jobs | Before: 16 in flight | Full windows | After: 16 in flight | Full windows |
+|---|---|---|---|---|
+| 32 durable, window 1,024 | 0.61, 0.75, 0.66 | 0.50, 0.60, 0.68 | 0.56, 0.59, 0.66 | 0.47, 0.48, 0.51 |
+| 32 non-durable, window 1,024 | 0.15, 0.18, 0.19 | 0.15, 0.17, 0.25 | 0.17, 0.15, 0.16 | 0.19, 0.20, 0.18 |
+| 256 durable, window 128 | 0.44, 0.53, 0.51 | 0.89, 1.11, 1.15 | 0.51, 0.49, 0.52 | 0.74, 0.73, 0.69 |
+
+The ratio of 256 durable jobs fell from 2.0-2.2 to 1.3-1.5, and their 32,768 steps take 12 s. The non-durable ratio is at most 1.4 on an idle host in both commits, and nothing was changed for the 2.1 of a loaded one.
+With 32,768 steps in flight, a step still waits as long as all of them take, so a slower host can reach a timeout of 30 s.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The checker accepted it by the same evidence for a job that has started, but a j
 
 ## Fix
 
-For a job that is not running, the checker accepts the failure if the log has attached workers of two models. The nodes are unchanged.
+For a one-call step of a job that has never started and has no model of its own, the checker accepts the failure if the log has attached workers of two models. The nodes are unchanged.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`hulmesh simulate --campaign 520902`.
+`CampaignTest.WorkersOfTwoModelsExplainAMismatchAtAJobsFirstStart` runs the seed.

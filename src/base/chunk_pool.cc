@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <new>
 
 #include "base/check.h"
@@ -12,19 +13,27 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
+constexpr std::size_t kRegionBytes = ChunkPool::kRegionBytes;
 constexpr std::size_t kFirstContiguousBytes = kRegionBytes / 4;
 
+// Returns nullptr if a limit permits no further mapping.
 std::uint8_t* MapRegion() {
   // Twice the size contains an aligned region. The rest would count against RLIMIT_AS.
   void* const address =
       mmap(nullptr, 2 * kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
+  if (address == MAP_FAILED) return nullptr;
   const std::size_t offset = (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
   std::uint8_t* const bytes = static_cast<std::uint8_t*>(address) + offset;
   if (offset > 0) munmap(address, offset);
   munmap(bytes + kRegionBytes, kRegionBytes - offset);
   return bytes;
+}
+
+// A resource limit still counts the heap's free blocks, and so does MeasureAvailableMemory.
+std::uint8_t* AllocateHeapRegion() {
+  void* const address = std::aligned_alloc(sysconf(_SC_PAGESIZE), kRegionBytes);
+  if (address == nullptr) throw std::bad_alloc();
+  return static_cast<std::uint8_t*>(address);
 }
 
 // The reserved regions that no pool has.
@@ -99,11 +108,13 @@ class ChunkPool::Region {
     std::uint8_t* bytes = is_permanent_ ? nullptr : RegionReserve::GetInstance().TakeRegion();
     const bool is_reserved = bytes != nullptr;
     if (!is_reserved) bytes = MapRegion();
-    mapping_ = {bytes, Unmapper{is_reserved}};
+    const bool is_in_heap = bytes == nullptr;
+    if (is_in_heap) bytes = AllocateHeapRegion();
+    mapping_ = {bytes, Unmapper{is_reserved, is_in_heap}};
     is_huge_ = is_reserved || is_contiguous || PrefersHugePages() ||
                pool.page_size_ == PageSize::kAllHuge ||
                (pool.page_size_ == PageSize::kHuge && first_index == 0);
-    if (is_huge_ && !is_reserved) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
+    if (is_huge_ && !is_reserved && !is_in_heap) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     if (is_permanent_) KeepStartOfHugePage(bytes);
     ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
     for (std::uint32_t index = 0; index < pool.region_chunk_count_; ++index) {
@@ -134,9 +145,11 @@ class ChunkPool::Region {
     void operator()(std::uint8_t* mapping) const {
       ASAN_UNPOISON_MEMORY_REGION(mapping, kRegionBytes);
       if (is_reserved) return RegionReserve::GetInstance().AddRegion(mapping);
+      if (is_in_heap) return std::free(mapping);  // NOLINT(cppcoreguidelines-no-malloc)
       munmap(mapping, kRegionBytes);
     }
     bool is_reserved;
+    bool is_in_heap;
   };
 
   std::unique_ptr<std::uint8_t, Unmapper> mapping_;
@@ -184,6 +197,7 @@ ChunkReference ChunkPool::AllocateChunk() {
 void ChunkPool::ReserveMemory(std::size_t byte_count, const std::stop_token& stop_token) {
   for (; byte_count >= kRegionBytes && !stop_token.stop_requested(); byte_count -= kRegionBytes) {
     std::uint8_t* const region = MapRegion();
+    if (region == nullptr) throw std::bad_alloc();
     madvise(region, kRegionBytes, MADV_HUGEPAGE);
     std::fill_n(region, kRegionBytes, 1);  // The kernel may reclaim pages of zeros.
     RegionReserve::GetInstance().AddRegion(region);

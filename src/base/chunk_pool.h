@@ -52,6 +52,8 @@ struct Chunk {
 // use stays compact and the last regions become free. Must outlive its chunks.
 class ChunkPool {
  public:
+  static constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
+
   enum class PageSize : std::uint8_t {
     kNormal,
     // Only for the first region: the others hold backlogs, and the first touch of a huge page would

@@ -4,9 +4,14 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <fstream>
 #include <functional>
+#include <memory>
+#include <sstream>
 #include <string>
+
+#include "base/chunk_pool.h"
 
 namespace hulmesh {
 namespace {
@@ -87,7 +92,34 @@ std::uint64_t MeasureResource(Resource resource, std::string_view label) {
   return SubtractSaturating(limit.rlim_cur, ReadMemoryField("/proc/self/status", label));
 }
 
-// Returns the least share among all limits, for one of `process_count` processes of the host.
+std::uint64_t MeasureResourceLimits() {
+  return std::min(MeasureResource(RLIMIT_AS, "VmSize:"), MeasureResource(RLIMIT_DATA, "VmData:"));
+}
+
+// Returns the free bytes of the main heap that any allocation of any thread can use. Each free
+// block can leave nearly a region of a ChunkPool unused. See malloc_info(3).
+std::uint64_t MeasureReusableHeap() {
+  char* text = nullptr;
+  std::size_t size = 0;
+  FILE* const stream = open_memstream(&text, &size);
+  if (stream == nullptr) return 0;
+  malloc_info(0, stream);
+  std::ignore = fclose(stream);
+  const std::unique_ptr<char, decltype(&free)> owner(text, &free);
+  std::uint64_t byte_count = mallinfo2().keepcost;
+  std::istringstream lines(std::string(text, size));
+  for (std::string line; std::getline(lines, line) && line != "</sizes>";) {
+    const auto read_attribute = [&](std::string_view label) -> std::uint64_t {
+      const std::size_t offset = line.find(label);
+      return offset == std::string::npos ? 0 : std::stoull(line.substr(offset + label.size()));
+    };
+    byte_count += SubtractSaturating(read_attribute("total=\""),
+                                     read_attribute("count=\"") * ChunkPool::kRegionBytes);
+  }
+  return byte_count;
+}
+
+// Returns the least share of the host and the control groups, for one of `process_count` processes.
 std::uint64_t MeasureLeastShare(int process_count, const ShareFunction& compute_share) {
   std::uint64_t bytes =
       compute_share(ReadMemoryField("/proc/meminfo", "MemAvailable:"), process_count);
@@ -100,8 +132,7 @@ std::uint64_t MeasureLeastShare(int process_count, const ShareFunction& compute_
                                   process_count, compute_share);
     }
   }
-  return std::min({bytes, compute_share(MeasureResource(RLIMIT_AS, "VmSize:"), 1),
-                   compute_share(MeasureResource(RLIMIT_DATA, "VmData:"), 1)});
+  return bytes;
 }
 
 }  // namespace
@@ -113,19 +144,27 @@ std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_vie
 std::uint64_t MeasureMappableMemory() { return MeasureMemoryShare(1, 0); }
 
 std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes) {
-  return MeasureLeastShare(process_count, [&](std::uint64_t free_bytes, int count) {
+  const auto compute_share = [&](std::uint64_t free_bytes, int count) {
     return std::min(free_bytes, margin_bytes) +
            SubtractSaturating(free_bytes, margin_bytes) / count;
-  });
+  };
+  return std::min(MeasureLeastShare(process_count, compute_share), MeasureResourceLimits());
 }
 
 std::uint64_t MeasureSharedMemory() {
   const auto select_shared = [](std::uint64_t free_bytes, int count) {
     return count > 1 ? free_bytes : UINT64_MAX;
   };
-  return MeasureLeastShare(2, select_shared) + mallinfo2().fordblks;
+  return MeasureLeastShare(2, select_shared);
 }
 
-std::uint64_t MeasureAvailableMemory() { return MeasureMappableMemory() + mallinfo2().fordblks; }
+// The free heap counts only against resource limits, since malloc_trim returns it to the others.
+std::uint64_t MeasureAvailableMemory() {
+  const std::uint64_t physical_bytes =
+      MeasureLeastShare(1, [](std::uint64_t free_bytes, int /*count*/) { return free_bytes; });
+  const std::uint64_t resource_bytes = MeasureResourceLimits();
+  if (resource_bytes >= physical_bytes) return physical_bytes;
+  return std::min(physical_bytes, resource_bytes + MeasureReusableHeap());
+}
 
 }  // namespace hulmesh

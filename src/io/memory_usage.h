@@ -13,8 +13,8 @@ namespace hulmesh {
 // Returns the bytes that this process can still allocate and use: the least that the host, its
 // control groups and its resource limits leave. Reads several files, which takes about 0.1 ms.
 [[nodiscard]] std::uint64_t MeasureAvailableMemory();
-// The same without the heap's free blocks, which no new mapping can use. Counting them takes long
-// in a large heap.
+// The same without the heap's large free blocks, which no new mapping can use. Counting them takes
+// long in a large heap.
 [[nodiscard]] std::uint64_t MeasureMappableMemory();
 // Like MeasureMappableMemory, for one of `process_count` processes of the host. What a limit leaves
 // beyond `margin_bytes` is divided among those of them that it may apply to.

@@ -1,5 +1,6 @@
 """Steps at the limit of their nodes' memory either commit or fail with NO_CAPACITY."""
 
+import contextlib
 import itertools
 import re
 import subprocess
@@ -85,6 +86,24 @@ def test_free_row_blocks_of_data_threads_count_as_available():
         for _ in range(3):
             result = client.exchange(batches)
         assert_results_equal(result, batches)
+
+
+@pytest.mark.parametrize("has_control_group", [False, True])
+def test_step_can_use_the_heap_that_an_earlier_one_has_freed(has_control_group):
+    """The first step's results are in the heap, and the second one's batch is in a pool."""
+    flags = {"experts": 2, "top_k": 1, "hidden": 7168, "data_threads": 1, "compression": "off"}
+    with (
+        create_control_group(400) if has_control_group else contextlib.nullcontext() as add_process,
+        start_small_cluster("1x1x1", fsync=False, **flags) as cluster,
+        cluster.connect(timeout=300) as client,
+    ):
+        if has_control_group:
+            add_process(list_node_processes(cluster)[0])
+        else:
+            limit_memory(cluster, 400)
+        quantized_rows = np.ones((18000, 3584), np.uint8), np.full((18000, 224), 120, np.uint8)
+        for rows, count in ((quantized_rows, 18000), (np.ones((11500, 7168), np.uint16), 11500)):
+            client.exchange({0: (rows, np.ones((count, 1), int), np.ones((count, 1), np.float32))})
 
 
 def test_pipelined_steps_to_one_machine_wait_for_its_memory():
@@ -233,3 +252,14 @@ def test_relay_of_backups_survives_a_slow_link(create_hosts, thread_count):
         wait_until(lambda: step.done() or not is_running(relay_process_id), timeout=150)
         assert is_running(relay_process_id)
         step.result()
+
+
+@pytest.mark.xfail(strict=False, reason="PL404")
+def test_node_survives_a_placement_that_does_not_fit_its_memory():
+    flags = {"experts": 8192, "layers": 256, "data_threads": 1}
+    with start_small_cluster("3x1x1", **flags) as cluster, cluster.connect([0]) as client:
+        process_id = list_node_processes(cluster)[2]
+        limit_process_memory(process_id, 12)
+        with contextlib.suppress(hulmesh.Error):
+            client.apply_placement([[*range(8191, -1, -1), -1]] * 256)
+        assert is_running(process_id)

@@ -1,5 +1,7 @@
 #include "dataplane/api/memory_admission.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/chunk_pool.h"
@@ -62,6 +64,7 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
     // The pools keep the row blocks of earlier steps. The second call releases all free ones.
     SharedChunkPool::ReleaseUnusedMemory();
     SharedChunkPool::ReleaseUnusedMemory();
+    malloc_trim(0);  // The host and the control groups count the free heap until then.
     available_bytes = get_available_bytes_();
   }
   if (required_bytes > available_bytes) {

@@ -45,6 +45,10 @@ TEST(CampaignTest, SeedsWithMinimalBuffersHaveMemoryForOverlappingDispatches) {
     EXPECT_EQ(RunRandomSeed(seed, std::nullopt, nullptr).violation, "") << seed;
 }
 
+TEST(CampaignTest, WorkersOfTwoModelsExplainAMismatchAtAJobsFirstStart) {
+  EXPECT_EQ(RunRandomSeed(520902, std::nullopt, nullptr).violation, "");
+}
+
 TEST(CampaignTest, ParsesSeedAndInclusiveRange) {
   CampaignOptions options;
   ParseSeedRange("10-19", options);

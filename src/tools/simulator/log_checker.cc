@@ -23,7 +23,17 @@ bool LacksSecondHost(const ClusterConfig& config, const Registry& registry) {
          count_hosts(config.GetInitialMachines() | registry.joined_machines) >= 2;
 }
 
-// A job cannot start then. A dead worker counts until its restarted node has stopped awaiting it.
+bool NeedsModelOfWorkers(const Job& job, std::span<const SimulatedCallPointer> calls) {
+  const auto has_model = [&](const JobRank& rank) {
+    return (rank.status == RankStatus::kActive || rank.status == RankStatus::kJoining) &&
+           job.FindClient(rank.client)->description.HasModel();
+  };
+  const auto is_one_call = [](const auto& call) { return !call->description.is_two_call; };
+  return std::ranges::none_of(job.ranks, has_model) && std::ranges::any_of(calls, is_one_call);
+}
+
+// Such a job cannot start then. A dead worker counts until its restarted node has stopped awaiting
+// it.
 bool HasWorkersOfTwoModels(const WorkerTable& workers) {
   std::set<std::string> model_keys;
   for (const MachineId machine : workers.GetAttachedMachines().ToVector())
@@ -333,7 +343,8 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       return run != nullptr && run->has_other_worker && IsUnnamedModel(run->model_id);
     case FailureCode::kModelMismatch:
       return (run != nullptr && run->has_other_worker) ||
-             (!job.is_running && HasWorkersOfTwoModels(registry.workers)) ||
+             (run == nullptr && NeedsModelOfWorkers(job, calls) &&
+              HasWorkersOfTwoModels(registry.workers)) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {
                return client->GetOptions().client.model_id == kOtherModelId ||
                       client->HasChangedModel();
