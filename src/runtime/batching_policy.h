@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 #include <utility>
 
 #include "dataplane/api/step_progress.h"
@@ -22,6 +23,10 @@ class BatchingPolicy {
   static constexpr double kLightUtilization = 0.03;
   static constexpr double kHeavyUtilization = 0.6;
   static constexpr Duration kAveragingTime = std::chrono::milliseconds(4);
+
+  // A step whose links need less time is a chain of some 30 hops, whose delays would exceed that
+  // time. So busy links do not delay it. Measurements: journal/time-small-steps.md.
+  static constexpr Duration kMaxShortStepTime = std::chrono::milliseconds(50);
 
   // The delay in the middle of a long step is at most these shares of the fields of StepProgress.
   static constexpr double kElapsedShare = 1.0 / 6;
@@ -76,6 +81,12 @@ class BatchingPolicy {
     };
     update_rate(bytes_per_second_, kAveragingTime);
     update_rate(sustained_bytes_per_second_, kSustainedAveragingTime);
+    const Duration previous_time = std::exchange(step_elapsed_time_, progress.elapsed_time);
+    if (step_elapsed_time_ > Duration{} &&
+        (previous_time == Duration{} || step_elapsed_time_ < previous_time)) {
+      step_bytes_ = 0;
+    }
+    step_bytes_ += static_cast<double>(link_bytes);
     if (progress.remaining_time > Duration{})
       step_end_time_ = round_start + progress.remaining_time;
     const Seconds delay = std::min(std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes)),
@@ -109,8 +120,12 @@ class BatchingPolicy {
 
   [[nodiscard]] Seconds GetLinkDelay(const StepProgress& progress) const {
     if (link_bytes_per_second_ == 0) return {};
-    const double fraction = GetFraction(
-        bytes_per_second_ / (2 * kPortCount * link_bytes_per_second_), kLightUtilization);
+    const double total_rate = 2 * kPortCount * link_bytes_per_second_;
+    if (std::max<Seconds>(progress.minimum_duration, Seconds(step_bytes_ / total_rate)) <
+        kMaxShortStepTime) {
+      return {};
+    }
+    const double fraction = GetFraction(bytes_per_second_ / total_rate, kLightUtilization);
     const Seconds limit =
         std::min<Seconds>(max_delay_, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
     const Seconds busy_delay = fraction * std::min(busy_delay_, limit);
@@ -140,6 +155,9 @@ class BatchingPolicy {
   Seconds max_delay_;
   double bytes_per_second_ = 0;
   double sustained_bytes_per_second_ = 0;
+  // Received and sent since this machine's latest step began.
+  double step_bytes_ = std::numeric_limits<double>::infinity();
+  Duration step_elapsed_time_{};
   Time previous_round_start_{};
   Time step_end_time_{};  // The latest estimate.
 };

@@ -45,6 +45,24 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
   EXPECT_LE(get_delay(500s, 1000s), kMaxBatchingDelay);
 }
 
+TEST(BatchingPolicyTest, DelaysBusyLinksOnlyOnceTheStepIsLong) {
+  BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
+  Time now = 1s;
+  // Returns the longest delay of a step without an estimated duration, at a utilization of 1/3.
+  const auto run_step = [&](Duration duration) {
+    Duration max_delay{};
+    for (Duration elapsed_time = 1ms; elapsed_time <= duration; elapsed_time += 1ms) {
+      now += 1ms;
+      const auto bytes = static_cast<std::size_t>(2 * kPortCount * kRate / 3 / 1000);
+      max_delay = std::max(max_delay, policy.FinishRound(bytes, now, {elapsed_time, 1ms}) - now);
+    }
+    return max_delay;
+  };
+  for (int step = 0; step < 10; ++step) EXPECT_EQ(run_step(40ms), 0ms);
+  EXPECT_GT(run_step(200ms), 2ms);
+  EXPECT_EQ(run_step(40ms), 0ms);
+}
+
 TEST(BatchingPolicyTest, DelaysSmallRoundOnlyWithManyOpenTokensInTheMiddleOfAStep) {
   constexpr std::size_t kManyBytes = BatchingPolicy::kMaxOpenResultBytes + 1;
   BatchingPolicy policy(0, /*emulates_links=*/false, /*nodes_per_cpu=*/1);
