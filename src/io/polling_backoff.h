@@ -14,7 +14,12 @@ namespace hulmesh {
 // journal/small-step-scheduling.md.
 class PollingBackoff {
  public:
-  // A yield is slow if it exceeds a time slice and a small round of each other polling thread.
+  // A round that outlasts its thread's time slice is preempted, and then waits for all other
+  // threads. Rounds collect their input during a yield, so they grow with the threads of the CPU.
+  static constexpr Duration kTimeSlicePerThread = std::chrono::microseconds(60);
+  // A yield is slow if it exceeds a busy program's time slice and a round of each polling thread.
+  // That is a small round, or else the thread's own time slice. Measurements:
+  // journal/time-small-steps.md.
   static constexpr Duration kTimeSlice = std::chrono::microseconds(2500);
   static constexpr Duration kSmallRoundTime = std::chrono::microseconds(250);
   // Polling is suspended once slow yields have taken a third of its time, by a margin of
@@ -27,7 +32,9 @@ class PollingBackoff {
   static constexpr double kMinCollectionRate = 16e6;
 
   explicit PollingBackoff(int threads_per_cpu)
-      : max_yield_time_(kTimeSlice + threads_per_cpu * kSmallRoundTime) {}
+      : max_yield_time_(kTimeSlice +
+                        threads_per_cpu *
+                            std::max(kSmallRoundTime, threads_per_cpu * kTimeSlicePerThread)) {}
 
   [[nodiscard]] bool IsSuspended(Time now) const { return now < suspension_end_; }
 

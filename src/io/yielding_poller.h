@@ -24,8 +24,6 @@ class YieldingPoller {
   static constexpr Duration kMinPollingTime = std::chrono::milliseconds(2);
   static constexpr Duration kPollingTimePerThread = std::chrono::microseconds(1000);
 
-  // A round that outlasts its time slice is preempted, and then waits for all other threads.
-  static constexpr Duration kTimeSlicePerThread = std::chrono::microseconds(60);
   // The kernel balances polling threads by their number, although only some have work, and keeps no
   // neighbors together. So a thread returns to its home CPU, at most this often.
   static constexpr Duration kReturnInterval = std::chrono::milliseconds(20);
@@ -67,7 +65,8 @@ class YieldingPoller {
     // Among nodes that share a CPU, the yield collects input for a larger round.
     if (layout_.nodes_per_cpu == 1 && IsPolling(now) && has_input(now)) return true;
     while (IsPolling(now)) {
-      SelectTimeSlice(std::max(kShortTimeSlice, layout_.nodes_per_cpu * kTimeSlicePerThread));
+      SelectTimeSlice(
+          std::max(kShortTimeSlice, layout_.nodes_per_cpu * PollingBackoff::kTimeSlicePerThread));
       if (now >= return_time_) ReturnToHomeCpu(now);
       std::this_thread::yield();
       const Time yield_time = std::exchange(now, ReadClock());

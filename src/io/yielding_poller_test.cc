@@ -54,8 +54,15 @@ TEST(PollingBackoffTest, SuspendsUnderACpuQuota) {
 
 TEST(PollingBackoffTest, IgnoresSlowYieldsThatCollectMuchInput) {
   PollingBackoff backoff(16);
-  for (int count = 0; count < 100; ++count) RecordSlowYield(backoff, kStart, 10ms, 200 << 10);
+  for (int count = 0; count < 100; ++count) RecordSlowYield(backoff, kStart, 20ms, 400 << 10);
   EXPECT_FALSE(backoff.IsSuspended(kStart));
+}
+
+TEST(PollingBackoffTest, TakesNoTimeSliceOfAnotherPollingThreadForABusyProgram) {
+  PollingBackoff backoff(16);
+  EXPECT_TRUE(backoff.RecordYield(16 * 16 * PollingBackoff::kTimeSlicePerThread));
+  for (int count = 0; count < 5; ++count) RecordSlowYield(backoff, kStart, 20ms);
+  EXPECT_TRUE(backoff.IsSuspended(kStart));
 }
 
 TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
