@@ -61,6 +61,8 @@ def list_rows() -> list[Row]:
     ring_flags = f"{FAST_LINK_FLAGS} --torus 8x1x1 --tokens 2048"
     small_flags = f"{DECODE_FLAGS} --torus 2x2x2 --tokens 1"
     large_flags = f"{DECODE_FLAGS} --torus 4x4x1 --tokens 4"
+    full_size_flags = "--tokens 4 --layers 8 --pipelined --expert-mode client --optimize 0"
+    thousand_flags = "--optimize 0 --torus 10x10x10"
     rebalance_flags = "--optimize 0 --rebalance-slots 512"
     tail_flags = "--workload decode --replicas 2 --seconds 2 --fault"
     return [
@@ -72,7 +74,9 @@ def list_rows() -> list[Row]:
         Row(BenchCase("short/ring_10gbit", ring_flags, 10_000, 6), format_link_ratio),
         Row(BenchCase("short/decode_8", small_flags, None, 20 * LAYER_COUNT), format_pass_times),
         Row(BenchCase("short/decode_16", large_flags, None, 15 * LAYER_COUNT), format_pass_times),
+        Row(BenchCase("short/decode_512", full_size_flags, 50, 48), format_pass_times),
         Row(BenchCase("short/reference", "--optimize 0", 50, 5), format_switch_ratio),
+        Row(BenchCase("short/10x10x10", thousand_flags, 50, 3), format_switch_ratio),
         Row(
             BenchCase("short/rebalanced", rebalance_flags, 50, REBALANCED_STEP + 3),
             format_rebalanced_times,
