@@ -176,7 +176,10 @@ class BenchCommand {
                             {"expert", python_.function},
                             {"expert_load_seconds", ConvertToSeconds(options_.expert_load_time)}});
     report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
-    const std::string limit = options_.is_durable ? AddStepLimits(state_directory, report) : "";
+    // Hundreds of hosts that read the history at once would overload etcd, and the root resign.
+    const bool reads_history =
+        options_.is_durable && report.MakeSummaryJson().value("covers_all_hosts", true);
+    const std::string limit = reads_history ? AddStepLimits(state_directory, report) : "";
     const int exit_code = flags_.PublishReport(report);
     fmt::print("{}", limit);
     PrintReportScope(report);

@@ -50,6 +50,7 @@ def test_first_host_reports_tokens_links_and_usage_of_all_hosts(run_bench, flags
             assert step["step_seconds"] >= local_step["step_seconds"]
             assert step["load_ratio"] > 0
             assert local_step["load_ratio"] is None
+            assert "limit" not in local_step
 
 
 def test_report_is_collected_through_and_from_the_surviving_machines(run_bench, tmp_path):
