@@ -1,6 +1,4 @@
-# NW863: a short step of one source exceeds the load limit (open)
-
-**Open.**
+# NW863: a short step of one source exceeds the load limit
 
 ## Found by
 
@@ -12,17 +10,17 @@ With top-4 on 4x3x3, short steps of one source have 1.15 to 1.23, where 0.33 is 
 
 ## Cause
 
-By the counts, its backups alone give that ratio: all take the link to their holder, while the switch spreads about 3.3 copies a token over six links.
+Its backups alone give that ratio: all take the link to their holder, while the switch spreads about 3.3 copies a token over six links.
 
 ## Fix
 
-None. A source [spreads](../routing-first-steps.md) only the backups beyond those of its mean batch, and cannot know that the others are idle.
-A limit for each link at the source's own load on the switch was only estimated: with top-4, 14% to 40% of the backups of all ordinary steps would take two more hops.
+A source cannot know that the others are idle. So without feedback it always [spreads](../routing-first-steps.md) the backups beyond 80% of its own load on the switch.
+In the planner, such a step had 1.61 before, and 1.00 and 0.80 with limits of 90% and 60%.
 
 ## Cost
 
-None.
+I had expected 14% to 40% of all backups to take two more hops with top-4. In four ordinary cases with top-2 and top-4, the busiest link changed by at most 1%, apart from one run with 6%.
 
 ## Test
 
-`test_short_step_of_one_source_keeps_the_limit` in `tests/tools/test_plan.py`, an expected failure.
+`test_short_step_of_one_source_keeps_the_limit` in `tests/tools/test_plan.py`.

@@ -28,6 +28,10 @@ class DemandEstimate {
   [[nodiscard]] float GetMeanLoad() const;
   // Returns the records on each link of the busiest machine, without transit traffic.
   [[nodiscard]] float GetPeakPortLoad() const;
+  // Returns the rows that the mean token puts on its source's port of a switch.
+  [[nodiscard]] float GetCopiesPerToken() const {
+    return copy_count_ / std::max(token_count_, 1.0F);
+  }
   // Return the bytes of the mean link, and the least bytes of the busiest one. Those of a two-call
   // step are only its dispatch.
   [[nodiscard]] double GetMeanBytes(bool is_two_call) const;

@@ -25,6 +25,8 @@ constexpr int kRotationDivisor = 5;
 // What a source's link costs more once its unpriced backups equal the load of the mean link.
 // Measurements: journal/routing-first-steps.md.
 constexpr float kExcessBackupHopCount = 20;
+// Backups count as unpriced beyond this load ratio in a step of their source alone.
+constexpr float kMaxBackupRatio = 0.8F;
 // Without feedback, a stronger round robin damps the errors of the prices.
 constexpr int kOpenLoopTurnFactor = 3;
 // Batches below this size then rotate over a hot host's ports too.
@@ -215,13 +217,20 @@ void PacedBatch::RouteBlock() {
                               std::span(queries).first(block_.size()), block_);
 }
 
-void PacedBatch::BalanceLocally(float priced_token_count, float mean_link_load) {
+void PacedBatch::BalanceLocally(float priced_token_count, float copies_per_token,
+                                float mean_link_load) {
   if (IsSmall()) return;
   turn_factor_ = kOpenLoopTurnFactor;
   const auto token_count = static_cast<float>(tokens_.size());
   // If batch sizes vary that much, the other sources' traffic does too.
   if (token_count > priced_token_count)
     priced_token_count = std::max(0.0F, 2 * priced_token_count - token_count);
+  // If the other sources are idle, this one's own copies are the load of the switch.
+  const float switch_bytes = token_count * copies_per_token *
+                             static_cast<float>(context_.config.GetResultRowBytes()) /
+                             context_.graph->GetPortCapacity(context_.machine);
+  priced_token_count =
+      std::min(priced_token_count, kMaxBackupRatio * switch_bytes / context_.sizes.GetTermBytes());
   if (request_.backup_holders.empty() || mean_link_load <= 0 ||
       kExcessBackupHopCount * (token_count - priced_token_count) < mean_link_load) {
     return;

@@ -62,7 +62,7 @@ class PacedBatch final : public BatchRouter {
   // For a batch that gets no feedback: strengthens the round robin, and spreads the backups over
   // this source's links, as far as the batch has more tokens than `priced_token_count`, which its
   // prices assume. The mean link has `mean_link_load` records.
-  void BalanceLocally(float priced_token_count, float mean_link_load);
+  void BalanceLocally(float priced_token_count, float copies_per_token, float mean_link_load);
   // Selects the shape of the trees for a step whose busiest link needs `time`.
   void SetBusiestLinkTime(Duration time);
   void SetSchedule(Time now, const SendSchedule& schedule);

@@ -236,7 +236,7 @@ class TreeRouter final : public Router {
         (!is_paced || ConvertToSeconds(expected_duration) < kMaxShortEstimateSeconds)) {
       const float call_token_count = mean_token_count_ / mean_call_count_;
       batch->BalanceLocally(
-          has_prices ? call_token_count : 0,
+          has_prices ? call_token_count : 0, demand.GetCopiesPerToken(),
           demand.GetMeanLoad() * call_token_count / static_cast<float>(token_count));
     }
 

@@ -173,7 +173,6 @@ def test_short_steps_on_changing_thirds_of_the_ranks_keep_the_limit(run_plan, tm
     assert plan_changing_thirds(run_plan, tmp_path, "20Mbit") <= 1.2
 
 
-@pytest.mark.xfail(reason="NW863: all its backups take one link", raises=AssertionError)
 def test_short_step_of_one_source_keeps_the_limit(run_plan, tmp_path):
     trace = np.argsort(np.random.default_rng(0).random((3, 27, 64, 27)))[..., :4]
     trace[2, 1:] = -1
