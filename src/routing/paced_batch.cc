@@ -22,11 +22,6 @@ constexpr int kMinHotEdgeCost = 4 * kHopCost;
 // Each position in the rotation of its ports adds the cost of its cheapest edge over this.
 constexpr int kRotationDivisor = 5;
 
-// What a source's link costs more once its unpriced backups equal the load of the mean link.
-// Measurements: journal/routing-first-steps.md.
-constexpr float kExcessBackupHopCount = 20;
-// Backups count as unpriced beyond this load ratio in a step of their source alone.
-constexpr float kMaxBackupRatio = 0.8F;
 // Without feedback, a stronger round robin damps the errors of the prices.
 constexpr int kOpenLoopTurnFactor = 3;
 // Batches below this size then rotate over a hot host's ports too.
@@ -205,48 +200,39 @@ void PacedBatch::RouteBlock() {
   const std::span<const Cost> costs = (link_penalties ? costs_ : unpriced_costs_)
                                           .GetCosts(context_, request_.layer, link_penalties);
   const bool rotates_ports = RotatesPorts();
-  const bool spreads_backups = backup_cost_ > 0 && !HasRoundPrices();
+  const bool limits_own_links = own_link_limits_ && !HasRoundPrices();
   std::vector<Cost> own_costs;
-  if (rotates_ports || spreads_backups) {
+  if (rotates_ports || limits_own_links) {
     own_costs.assign(costs.begin(), costs.end());
     use_counts_.resize(costs.size());
     if (rotates_ports) RotateHostPorts(costs, own_costs);
-    if (spreads_backups) PriceBackupLinks(own_costs);
+    if (own_link_limits_ && limits_own_links) PriceOwnLinks(*own_link_limits_, own_costs);
   }
   context_.builder.RouteBlock(*context_.graph, own_costs.empty() ? costs : own_costs, depth_weight_,
                               std::span(queries).first(block_.size()), block_);
 }
 
-void PacedBatch::BalanceLocally(float priced_token_count, float copies_per_token,
-                                float mean_link_load) {
-  if (IsSmall()) return;
-  turn_factor_ = kOpenLoopTurnFactor;
-  const auto token_count = static_cast<float>(tokens_.size());
-  // If batch sizes vary that much, the other sources' traffic does too.
-  if (token_count > priced_token_count)
-    priced_token_count = std::max(0.0F, 2 * priced_token_count - token_count);
-  // If the other sources are idle, this one's own copies are the load of the switch.
-  const float switch_bytes = token_count * copies_per_token *
-                             static_cast<float>(context_.config.GetResultRowBytes()) /
-                             context_.graph->GetPortCapacity(context_.machine);
-  priced_token_count =
-      std::min(priced_token_count, kMaxBackupRatio * switch_bytes / context_.sizes.GetTermBytes());
-  if (request_.backup_holders.empty() || mean_link_load <= 0 ||
-      kExcessBackupHopCount * (token_count - priced_token_count) < mean_link_load) {
-    return;
-  }
-  priced_share_ = priced_token_count / token_count;
-  backup_cost_ = kExcessBackupHopCount * kHopCost / mean_link_load;
+void PacedBatch::StrengthenRoundRobin() { turn_factor_ = kOpenLoopTurnFactor; }
+
+void PacedBatch::LimitOwnLinks(const OwnLinkLimits& limits) {
+  const float share =
+      std::min(limits.tree_share, request_.backup_holders.empty() ? 1 : limits.backup_share);
+  if ((1 - share) * static_cast<float>(tokens_.size()) * limits.record_cost >= kHopCost)
+    own_link_limits_ = limits;
 }
 
-void PacedBatch::PriceBackupLinks(std::span<Cost> costs) const {
-  for (int port = 0; port < kPortCount; ++port) {
-    const LinkId edge = context_.graph->GetReverseLink(MakeLinkId(context_.machine, port));
+void PacedBatch::PriceOwnLinks(const OwnLinkLimits& limits, std::span<Cost> costs) const {
+  const auto add_price = [&](LinkId edge, float share) {
     const float excess_count =
-        static_cast<float>(use_counts_[edge]) - priced_share_ * static_cast<float>(sent_count_);
+        static_cast<float>(use_counts_[edge]) - share * static_cast<float>(sent_count_);
     costs[edge] = static_cast<Cost>(std::min<float>(
         kMaxLinkCost,
-        static_cast<float>(costs[edge]) + backup_cost_ * std::max(0.0F, excess_count)));
+        static_cast<float>(costs[edge]) + limits.record_cost * std::max(0.0F, excess_count)));
+  };
+  for (int port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(context_.machine, port);
+    add_price(link, limits.tree_share);
+    add_price(context_.graph->GetReverseLink(link), limits.backup_share);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/shared_vector.h"
+#include "routing/own_link_limits.h"
 #include "routing/step_relay.h"
 
 namespace hulmesh {
@@ -59,10 +60,9 @@ class PacedBatch final : public BatchRouter {
   void SetDestructionCallback(std::function<void()> callback) {
     on_destruction_ = std::move(callback);
   }
-  // For a batch that gets no feedback: strengthens the round robin, and spreads the backups over
-  // this source's links, as far as the batch has more tokens than `priced_token_count`, which its
-  // prices assume. The mean link has `mean_link_load` records.
-  void BalanceLocally(float priced_token_count, float copies_per_token, float mean_link_load);
+  // These two apply while the batch has no prices of a round.
+  void StrengthenRoundRobin();
+  void LimitOwnLinks(const OwnLinkLimits& limits);
   // Selects the shape of the trees for a step whose busiest link needs `time`.
   void SetBusiestLinkTime(Duration time);
   void SetSchedule(Time now, const SendSchedule& schedule);
@@ -78,8 +78,8 @@ class PacedBatch final : public BatchRouter {
   // replica. Sources start it at different ports, so those links' loads vary a third
   // less than with independent choices. Measurements: journal/routing-port-rotation.md.
   void RotateHostPorts(std::span<const Cost> link_costs, std::span<Cost> costs) const;
-  // Adds to `costs` the price of the backups that this source's links have beyond the assumed ones.
-  void PriceBackupLinks(std::span<Cost> costs) const;
+  // Adds to `costs` the price of the records that exceed `own_link_limits_`.
+  void PriceOwnLinks(const OwnLinkLimits& limits, std::span<Cost> costs) const;
 
   RoutingContext& context_;
   CostCache& unpriced_costs_;
@@ -92,11 +92,10 @@ class PacedBatch final : public BatchRouter {
   std::shared_ptr<const Bytes> initial_penalties_;
   std::function<void()> on_destruction_;
   CostCache costs_;
-  // Records on each edge; empty without RotateHostPorts and PriceBackupLinks.
+  // Records on each edge; empty without RotateHostPorts and PriceOwnLinks.
   std::vector<std::uint16_t> use_counts_;
   int turn_factor_ = 1;
-  float priced_share_ = 0;  // Of the backups.
-  float backup_cost_ = 0;   // What each of the others adds to its first link; 0 if they are few.
+  std::optional<OwnLinkLimits> own_link_limits_;
   // The routes of the tokens from `block_start_`, and the view that they are for.
   std::vector<TokenRoute> block_;
   std::size_t block_start_ = 0;

@@ -9,6 +9,7 @@
 #include "routing/layer_pricer.h"
 #include "routing/layer_round.h"
 #include "routing/link_prices.h"
+#include "routing/own_link_limits.h"
 
 namespace hulmesh {
 namespace {
@@ -24,6 +25,8 @@ constexpr double kMinUnslowedSeconds = 0.7;
 constexpr double kMaxOwnEstimateError = 2;
 // The root may find that a step is short if a source estimates at most this time.
 constexpr double kMaxShortEstimateSeconds = 3 * kMinGuidedSeconds;
+// A step is alone if its layer's prices are for over this many times its sources.
+constexpr int kMinAloneRatio = 4;
 // Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
 // them.
 constexpr float kMinPricedTermCount = 30;
@@ -232,12 +235,15 @@ class TreeRouter final : public Router {
     const bool is_held = limits_link_load && latest_step_needs_prices_ && !is_paced &&
                          allows_price_updates && !layer.link_penalties &&
                          !HasActiveRound(request.layer) && !std::exchange(layer.was_held, true);
-    if (limits_link_load &&
-        (!is_paced || ConvertToSeconds(expected_duration) < kMaxShortEstimateSeconds)) {
+    const bool is_alone = has_prices && kMinAloneRatio * paced_source_count < layer.source_count;
+    const bool may_be_short =
+        !is_paced || ConvertToSeconds(expected_duration) < kMaxShortEstimateSeconds;
+    if (limits_link_load && !batch->IsSmall() && (may_be_short || has_prices)) {
+      if (may_be_short) batch->StrengthenRoundRobin();
       const float call_token_count = mean_token_count_ / mean_call_count_;
-      batch->BalanceLocally(
-          has_prices ? call_token_count : 0, demand.GetCopiesPerToken(),
-          demand.GetMeanLoad() * call_token_count / static_cast<float>(token_count));
+      batch->LimitOwnLinks(ComputeOwnLinkLimits(
+          context_, demand,
+          {static_cast<float>(token_count), call_token_count, has_prices, is_alone}));
     }
 
     Request round_request{static_cast<std::uint16_t>(request.layer),
@@ -267,7 +273,8 @@ class TreeRouter final : public Router {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
       const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
-      const double bytes = has_prices ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
+      const double bytes =
+          has_prices && !is_alone ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
       const double seconds = context_.ConvertToLinkSeconds(bytes);
       double start_seconds = layer.start_seconds;
       if (is_paced && IsAdaptive() && !has_prices && context_.is_latest_step_skewed) {

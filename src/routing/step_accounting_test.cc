@@ -192,6 +192,16 @@ TEST(AdaptivePolicyTest, LongStepWithAnotherHotHostKeepsThePricesOfShortSteps) {
   }
 }
 
+TEST(AdaptivePolicyTest, SingleJobBalancesItsOwnLinksOnThePricesOfAllJobs) {
+  const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
+  StepAccounting accounting(config, {.job_count = 27});
+  RunSkewedStep(accounting, config, 0, 5, 64);
+  for (int step = 0; step < 4; ++step) {
+    const PlannedTraffic traffic = RunSkewedStep(accounting, config, 0, 5, 512, 1);
+    EXPECT_LT(std::ranges::max(traffic.combine_bytes), 0.6 * 512 * kRowBytes) << step;
+  }
+}
+
 TEST(AdaptivePolicyTest, JobsAreConcurrentAlthoughMostAreIdle) {
   const ClusterConfig config = MakeConfig(MakeTorus({3, 3, 3}));
   StepAccounting accounting(config, {.job_count = 27});
