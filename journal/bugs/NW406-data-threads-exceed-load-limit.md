@@ -22,4 +22,4 @@ None measured.
 
 ## Test
 
-`test_data_threads_classify_a_batch_by_all_its_tokens` in `tests/tools/test_simulate.py`.
+`test_data_threads_classify_a_batch_by_all_its_tokens` in `tests/tools/test_simulate.py`. `tests/network/test_load_limit.py` has the case on real processes.

@@ -22,4 +22,4 @@ The routers' messages changed. A long step can take up to three times its equal 
 
 ## Test
 
-`AdaptivePolicyTest.ConcurrentJobsLoadTheLinksLikeOneJob`.
+`AdaptivePolicyTest.ConcurrentJobsLoadTheLinksLikeOneJob`. `tests/network/test_load_limit.py` has the case on real processes.

@@ -22,4 +22,4 @@ About 100 KB for each layer at the root. A short step of one source runs on the 
 
 ## Test
 
-`AdaptivePolicyTest.StepOfFewSourcesDoesNotReplaceTheLayersPrices`.
+`AdaptivePolicyTest.StepOfFewSourcesDoesNotReplaceTheLayersPrices`. `tests/network/test_load_limit.py` has the case on real processes.

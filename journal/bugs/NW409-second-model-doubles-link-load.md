@@ -22,4 +22,4 @@ One pass over the machines for each batch.
 
 ## Test
 
-`OneCallSourceTest.FirstAttemptAvoidsTheNearerHostOfAnotherModel`, and `test_verifies_random_jobs_beside_another_model` in `tests/tools/test_bench.py`.
+`OneCallSourceTest.FirstAttemptAvoidsTheNearerHostOfAnotherModel`, and `test_verifies_random_jobs_beside_another_model` in `tests/tools/test_bench.py`. `tests/network/test_load_limit.py` has the case on real processes.

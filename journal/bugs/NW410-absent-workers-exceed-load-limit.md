@@ -22,4 +22,4 @@ The set of those hosts, once in each request or report.
 
 ## Test
 
-`AdaptivePolicyTest.AvoidedReplicasLoadTheLinksLikeAbsentOnes`.
+`AdaptivePolicyTest.AvoidedReplicasLoadTheLinksLikeAbsentOnes`. `tests/network/test_load_limit.py` has the case on real processes.

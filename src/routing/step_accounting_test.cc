@@ -154,6 +154,7 @@ TEST(AdaptivePolicyTest, ConcurrentJobsLoadTheLinksLikeOneJob) {
       return bytes;
     };
     const double max_bytes = 1.05 * measure_busiest_link(1);
+    EXPECT_LT(max_bytes, 1.2 * 3 * 26 * token_count * kRowBytes / kPortCount) << token_count;
     for (const int job_count : {3, 27})
       EXPECT_LT(measure_busiest_link(job_count), max_bytes) << token_count << " " << job_count;
   }
@@ -173,6 +174,7 @@ TEST(AdaptivePolicyTest, StepOfFewSourcesDoesNotReplaceTheLayersPrices) {
     return bytes;
   };
   const double max_bytes = 1.1 * measure_busiest_link(0, 0);
+  EXPECT_LT(measure_busiest_link(1, 600), 1.2 * 3 * 26 * 32 * kRowBytes / kPortCount);
   EXPECT_LT(measure_busiest_link(1, 600), max_bytes);
   EXPECT_LT(measure_busiest_link(1, 6000), max_bytes);
   EXPECT_LT(measure_busiest_link(3, 300), max_bytes);

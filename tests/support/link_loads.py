@@ -39,3 +39,15 @@ def read_link_bytes(state_directory, machines):
         for port in range(PORT_COUNT):
             counters.append(struct.unpack_from("<8x3Q", ports, port * PORT_REPORT_BYTES))
     return np.array(counters, np.int64)
+
+
+def compute_load_ratio(link_bytes, expert_ids, expert_hosts, row_bytes):
+    """Returns the busiest link's bytes in either phase, over those of an ideal switch."""
+    input_counts, output_counts = np.zeros((2, len(expert_ids)))
+    for machine, tokens in enumerate(expert_ids):
+        for token in tokens:
+            hosts = set(expert_hosts[token[token >= 0]]) - {machine}
+            output_counts[machine] += len(hosts)
+            input_counts[list(hosts)] += 1
+    switch_bytes = max(input_counts.max(), output_counts.max()) * row_bytes / PORT_COUNT
+    return max(link_bytes[:, 0].max(), link_bytes[:, 1:].sum(axis=1).max()) / switch_bytes

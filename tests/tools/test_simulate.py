@@ -3,6 +3,7 @@
 import json
 import statistics
 
+import numpy as np
 import pytest
 
 SMALL_RUN = (
@@ -51,6 +52,18 @@ def test_data_threads_classify_a_batch_by_all_its_tokens(run_hulmesh, tmp_path):
     steps = json.loads((tmp_path / "report.json").read_text())["steps"]
     # On the shallow trees of 8 tokens, each step has over 1.4.
     assert statistics.median(step["load_ratio"] for step in steps) <= 1.2
+
+
+@pytest.mark.xfail(reason="NW867: repairs load the links", raises=AssertionError)
+def test_short_steps_after_a_death_keep_the_load_promise(run_hulmesh, tmp_path):
+    log_weights = np.log(np.where(np.arange(27) == 5, 7.5, 1))
+    scores = log_weights + np.random.default_rng(0).gumbel(size=(8, 27, 12, 27))
+    np.save(tmp_path / "trace.npy", np.argsort(-scores)[..., :4])
+    flags = "--torus 3x3x3 --experts 27 --layers 1 --dispatch-dtype bf16 --link-rate 5Mbit"
+    flags += " --trace trace.npy --fault step=3,kind=kill,machine=20 --json report.json"
+    run_hulmesh("simulate", *flags.split(), "--optimize", "0", cwd=tmp_path)
+    steps = json.loads((tmp_path / "report.json").read_text())["steps"]
+    assert max(step["load_ratio"] for step in steps[4:]) <= 1.2
 
 
 def test_campaign_prints_events_of_one_seed(run_hulmesh):
