@@ -15,6 +15,15 @@ template <typename Ids>
   return std::ranges::all_of(expert_ids, [](auto expert) { return expert == kNoExpert; });
 }
 
+// Returns an upper bound of what a padding token takes in its node's tables until its call is
+// decided: its slots, the demand's copy of them, two indexes, and its state in each shard.
+[[nodiscard]] constexpr std::size_t GetPaddingTokenBytes(std::size_t top_k,
+                                                         std::size_t shard_count) {
+  constexpr std::size_t kStateBytes = 24;
+  return top_k * (2 * sizeof(ExpertId) + sizeof(float)) + 2 * sizeof(std::uint32_t) +
+         shard_count * (top_k * sizeof(MachineId) + kStateBytes);
+}
+
 // Returns the indexes of the tokens that are not padding. `expert_ids` is [token_count, top_k].
 template <typename Id>
 [[nodiscard]] std::vector<std::uint32_t> ListRoutedTokens(std::span<const Id> expert_ids,

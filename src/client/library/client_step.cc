@@ -39,7 +39,9 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
   }
   const std::shared_ptr<void> output_storage = group.memory_pool->Allocate(2 * element_count);
   std::span unassigned(static_cast<std::uint16_t*>(output_storage.get()), element_count);
-  std::size_t max_row_count = 0;
+  const std::size_t token_bytes = settings.GetRowBytes(dtype) + 2 * hidden_size;
+  const std::size_t padding_bytes = GetPaddingTokenBytes(settings.top_k, group.data_thread_count);
+  std::size_t max_rank_bytes = 0;
   std::vector<std::span<std::uint16_t>> padding_regions;
   std::size_t row_count = 0;
   rank_steps.resize(ordered.size());
@@ -61,13 +63,14 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
     if (rank.routed_tokens.empty()) rank.rows = rank.scales = {};
     std::ranges::copy(rank.results.MarkPadding(rank.routed_tokens),
                       std::back_inserter(padding_regions));
-    max_row_count = std::max(max_row_count, rank.routed_tokens.size());
+    max_rank_bytes = std::max(max_rank_bytes,
+                              rank.routed_tokens.size() * token_bytes +
+                                  (batch.token_count - rank.routed_tokens.size()) * padding_bytes);
     row_count += rank.routed_tokens.size();
   }
   if (!padding_regions.empty()) padding = std::make_shared<PaddingWriter>(padding_regions);
   if (padding && padding->GetByteCount() > kMaxDeferredPaddingBytes) padding->Finish();
-  description.byte_count = std::max(max_row_count, row_count / kWindowRankCount) *
-                           (settings.GetRowBytes(dtype) + 2 * hidden_size);
+  description.byte_count = std::max(max_rank_bytes, row_count / kWindowRankCount * token_bytes);
   allow_refused = options.allow_refused;
   storage = options.storage;
   has_storage = storage != nullptr;

@@ -861,6 +861,20 @@ TEST_F(ClientTest, NeitherReadsNorSendsTheRowsOfPadding) {
   munmap(rows, kTokenCount * kRowBytes);
 }
 
+TEST_F(ClientTest, CountsTheTablesOfPaddingInItsWindow) {
+  Connect();
+  const std::vector<std::uint16_t> rows(std::size_t{kMaxBatchTokenCount} * kHiddenSize);
+  const std::vector<std::int32_t> expert_ids(std::size_t{2} * kMaxBatchTokenCount, -1);
+  const std::vector<float> weights(expert_ids.size());
+  const TokenBatch batch{1,  kMaxBatchTokenCount, std::as_bytes(std::span(rows)),
+                         {}, expert_ids,          weights};
+  ASSERT_GT(client_->GetSettings().window, 12);
+  for (int count = 0; count < 12; ++count)
+    std::ignore = client_->Submit({&batch, 1}, {.storage = std::make_shared<bool>()});
+  nodes_[0]->Receive<AwaitOutcomes>();  // A call waits for space.
+  client_->Abort();
+}
+
 TEST_F(ClientTest, EndsItsExpertCallsBeforeAnInterruptedCloseThrows) {
   std::atomic<bool> is_interrupted = false;
   std::atomic<int> begin_count = 0;

@@ -62,16 +62,24 @@ SourceBatch::SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, S
       row_indexes_(submit_.token_count),
       row_bytes_(GetDispatchRowBytes(submit_.dtype, config.hidden_size)),
       result_bytes_(config.GetResultRowBytes()),
+      shard_count_(config.data_thread_count),
       memory_(memory) {
   for (std::uint32_t index = 0; index < routed_tokens_.size(); ++index)
     row_indexes_[routed_tokens_[index]] = index;
 }
 
+std::size_t SourceBatch::GetPaddingBytes(std::size_t shard_count) const {
+  return (submit_.token_count - routed_tokens_.size()) * GetPaddingTokenBytes(top_k_, shard_count);
+}
+
 std::optional<Failure> SourceBatch::AllocateRows() {
   // The results wait in memory until they are committed.
   std::optional<Failure> failure = memory_.AdmitBytes(
-      routed_tokens_.size() * (row_bytes_ + result_bytes_), "its batch and the results");
+      routed_tokens_.size() * (row_bytes_ + result_bytes_) + GetPaddingBytes(shard_count_),
+      "its batch and the results");
   if (failure) return failure;
+  // These are allocated already. The shards' part stays reserved, which also widens the margin.
+  memory_.ReturnBytes(GetPaddingBytes(0));
   const std::size_t size = routed_tokens_.size() * row_bytes_;
   if (size < kMinPooledBytes) {
     chunks_.push_back(std::make_shared_for_overwrite<std::uint8_t[]>(size));

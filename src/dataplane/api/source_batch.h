@@ -53,6 +53,7 @@ class SourceBatch {
   }
 
  private:
+  [[nodiscard]] std::size_t GetPaddingBytes(std::size_t shard_count) const;
   [[nodiscard]] std::uint8_t* GetRowAddress(std::size_t row_index) const {
     return &chunks_[row_index / chunk_row_count_][row_index % chunk_row_count_ * row_bytes_];
   }
@@ -63,6 +64,7 @@ class SourceBatch {
   std::vector<std::uint32_t> row_indexes_;  // By token: its index in `routed_tokens_`.
   const std::size_t row_bytes_;
   const std::size_t result_bytes_;
+  const std::size_t shard_count_;
   mutable MemoryReservation memory_;  // For the rest of the rows and of their results.
   std::vector<std::shared_ptr<std::uint8_t[]>> chunks_;
   std::size_t chunk_row_count_ = SIZE_MAX;

@@ -34,7 +34,7 @@ TEST(SourceBatchTest, KeepsRowsWhoseMessagesCrossChunks) {
   }
 }
 
-TEST(SourceBatchTest, TakesNeitherRowsNorMemoryForPadding) {
+TEST(SourceBatchTest, TakesNoRowsForPadding) {
   const ClusterConfig config{.top_k = 1, .hidden_size = 7168};
   MemoryAdmission memory([] { return std::uint64_t{1} << 30U; }, 0);
   Submit submit{.token_count = kMaxBatchTokenCount};  // Rows and results of 3.5 GiB.
@@ -50,6 +50,14 @@ TEST(SourceBatchTest, TakesNeitherRowsNorMemoryForPadding) {
   }
   EXPECT_TRUE(batch.HasAllRows());
   EXPECT_THROW(std::ignore = batch.AppendRows(Bytes(config.GetResultRowBytes())), CorruptData);
+}
+
+TEST(SourceBatchTest, AdmitsTheTablesOfPadding) {
+  const ClusterConfig config{.top_k = 32};
+  MemoryAdmission memory([] { return std::uint64_t{32} << 20U; }, 0);
+  Submit submit{.token_count = kMaxBatchTokenCount};
+  submit.expert_ids.assign(std::size_t{submit.token_count} * config.top_k, kNoExpert);
+  EXPECT_TRUE(SourceBatch(config, memory, submit).AllocateRows());
 }
 
 }  // namespace

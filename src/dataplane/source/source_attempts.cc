@@ -56,7 +56,8 @@ std::size_t Source::GetWindowTokenCount() const {
 Time Source::GetWindowOpenTime() const {
   if (tag_.is_two_call == 0 &&
       attempts_.GetPendingCount() * context_.sharing_count >=
-          std::max(kMinWindowTokenCount, GetTokenCount() / 2) &&
+          std::max(kMinWindowTokenCount,
+                   static_cast<std::uint32_t>(batch_->GetRoutedTokens().size() / 2)) &&
       IsLongStep()) {
     return kNever;
   }
