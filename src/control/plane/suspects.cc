@@ -31,7 +31,7 @@ MachineSet FindSuspects(const ClusterState& state) {
 std::vector<LinkId> AddReverseLinks(const Topology& topology, std::vector<LinkId> links) {
   for (const LinkId link : std::vector(links)) links.push_back(topology.GetReverseLink(link));
   std::ranges::sort(links);
-  links.erase(std::ranges::unique(links).begin(), links.end());
+  links.erase(std::unique(links.begin(), links.end()), links.end());
   return links;
 }
 
