@@ -51,7 +51,7 @@ class Drainer {
       is_stop_possible = true;
       InstallPlacement(
           requests_, snapshot_.config, limits_,
-          [&](PlacementState& state) { return ComputeDrainedRows(state); }, /*is_for_drain=*/true);
+          [&](PlacementState& state) { return ComputeDrainedRows(state); }, machines_);
     } catch (const OutcomeUnknown& error) {
       ThrowUnfinishedDrain(error);
     } catch (const PlacementNotRestored& error) {
@@ -100,8 +100,7 @@ class Drainer {
       try {
         InstallPlacement(
             requests_, snapshot_.config, limits_,
-            [&](PlacementState& state) { return ComputeRestoredRows(rows, state); },
-            /*is_for_drain=*/true);
+            [&](PlacementState& state) { return ComputeRestoredRows(rows, state); }, machines_);
       } catch (const PlacementNotRestored& error) {
         throw Error(
             fmt::format("machines {} stay drained, but have experts again, and are not safe to "

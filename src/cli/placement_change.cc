@@ -118,6 +118,21 @@ bool HaveSameHosts(const PlacementState& left, const PlacementState& right) {
          left.status.failing_replicas == right.status.failing_replicas;
 }
 
+// Returns the machines that have an expert in `rows` which they lack in the placement of `config`.
+MachineSet ListGainingMachines(const ClusterConfig& config, const PlacementRows& rows) {
+  const std::vector<HostLists> layers = ListLayers(config, config.placement, config.layer_count);
+  const std::vector<HostLists> next_layers = ListLayers(config, rows, config.layer_count);
+  MachineSet machines;
+  for (int layer = 0; layer < config.layer_count; ++layer) {
+    for (int expert = 0; expert < config.expert_count; ++expert) {
+      for (const MachineId host : next_layers[layer][expert]) {
+        if (std::ranges::count(layers[layer][expert], host) == 0) machines.Insert(host);
+      }
+    }
+  }
+  return machines;
+}
+
 // The consecutive changes of one command.
 struct AppliedChanges {
   PlacementRows initial_rows;
@@ -267,7 +282,8 @@ PlacementRows KeepServingReplicas(const ClusterConfig& config, PlacementRows row
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,
-                      bool is_for_drain) {
+                      const std::optional<MachineSet>& drain_machines) {
+  const bool is_for_drain = drain_machines.has_value();
   std::optional<AppliedChanges> changes;
   try {
     ApplyChanges(requests, config, limits, compute_rows, is_for_drain, changes);
@@ -277,6 +293,10 @@ void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& 
     if (!changes) throw;
     const auto restore_rows = [&](PlacementState& state) {
       if (changes->latest_rows != state.config.placement) return state.config.placement;
+      const MachineSet drained =
+          (ListGainingMachines(state.config, changes->initial_rows) & state.basis.drained) -
+          drain_machines.value_or(MachineSet{});
+      Require<Error>(drained.IsEmpty(), "machines {} are drained", drained.ToString());
       // A worker without a callback gets its experts back. The root verifies that it has them.
       std::ranges::replace(state.slot_limits, 0, kUnlimitedSlotCount);
       return changes->initial_rows;

@@ -64,10 +64,12 @@ class PlacementNotRestored : public Error {
 // called again whenever its state has changed, and may raise the `slot_limits` of that state.
 // Throws Error before the first change if the result cannot be reached, and else as
 // Client::ApplyPlacement does. A failure reverts the earlier changes, unless another requester has
-// changed the placement since; it throws PlacementNotRestored if that fails too.
+// changed the placement since; it throws PlacementNotRestored if that fails too, or would give
+// an expert to a drained machine, which may be stopping. A drain or an undrain passes its own
+// machines as `drain_machines`, which are exempt from that, since it reports their state.
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,
-                      bool is_for_drain = false);
+                      const std::optional<MachineSet>& drain_machines = {});
 
 }  // namespace hulmesh

@@ -1,10 +1,12 @@
 """A command that fails after its first change reverts it, or says how to (OP541, OP805)."""
 
 import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from python_support import list_expert_sets, run_scaling_expert, start_small_cluster
+from python_support import list_expert_sets, run_scaling_expert, start_small_cluster, wait_until
 
 
 @contextlib.contextmanager
@@ -73,6 +75,47 @@ def test_repeated_drain_that_fails_says_that_the_machine_stays_drained(run_on_ma
         assert "machines [3] stay drained" in message
         assert "in service" not in message
         assert cluster.get_status()["drained_machines"] == [3]
+
+
+def test_reversal_gives_no_expert_to_a_machine_that_was_drained_meanwhile(run_hulmesh):  # OP885
+    failing_loads, is_loading, may_fail = set(), threading.Event(), threading.Event()
+
+    def load_experts(rank, experts):
+        if any((rank, expert) in failing_loads for expert in experts[0]):
+            is_loading.set()
+            may_fail.wait()
+            raise OSError("the checkpoint is unreadable")
+
+    # The first of the undrain's two changes empties the spare machine 4.
+    rows = [[0, 1, 2, 2, 3, 0, 4, 5, 1, 6, 7, 8, -1, -1, -1]]
+    flags = {"experts": 9, "top_k": 2, "layers": 1, "expert_mode": "client", "placement": rows}
+    options = {"expert_fn": run_scaling_expert, "load_fn": load_experts, "drop_fn": lambda *_: None}
+    with (
+        start_small_cluster("5x1x1", **flags) as cluster,
+        cluster.connect([0, 1, 2, 3], expert_slot_count=3, **options) as worker,
+        cluster.connect([4], expert_slot_count=1, **options),
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def submit_command(command, machine):
+            arguments = (command, f"--machines={machine}", "--state-dir", cluster.state_dir)
+            return executor.submit(run_hulmesh, *arguments, check=False)
+
+        assert submit_command("drain", 3).result().returncode == 0
+        expert_sets = list_expert_sets(worker)
+        failing_loads.update(
+            (rank, expert) for rank in range(3) for expert in set(range(3)) - expert_sets[rank]
+        )
+        try:
+            undrain = submit_command("undrain", 3)
+            wait_until(is_loading.is_set)
+            drain = submit_command("drain", 4)
+            wait_until(lambda: 4 in cluster.get_status()["drained_machines"])
+        finally:
+            may_fail.set()
+        assert "machines [4] are drained" in undrain.result().stderr
+        assert drain.result().returncode == 0
+        assert not list_expert_sets(worker)[4]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="OP541: a reversal needs loads too")
