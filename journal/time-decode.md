@@ -3,6 +3,8 @@
 A pass is 58 pipelined layers with FP8 tokens, client-hosted experts, unlimited links and synced results. All figures are from real processes. Unless a section says otherwise, they ran
 on 32 idle vCPUs of a Zen 3 EPYC with AVX2. `experiments/decode_spans.patch` applies to commit 0c95d9e5: each thread writes the start and end of its work into shared memory, and switches select variants.
 
+[The critical path](decode-handoffs.md) has later measurements and changes.
+
 ## Time and limit
 
 | | `decode_8`: 2x2x2, 1 token | `decode_16`: 4x4x1, 4 tokens | 2x2x2, 32 tokens | `small_decode` on 4x4x4 |

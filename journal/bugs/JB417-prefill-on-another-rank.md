@@ -25,4 +25,4 @@ A worker whose ranks serve different jobs has batches of about 20 ms on each. Th
 
 ## Test
 
-`ClientTest.LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob`.
+`ClientTest.LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob`, and `test_prefill_on_another_rank_of_a_worker_yields_to_a_high_priority_job` in `tests/client/test_job_isolation.py`.

@@ -25,4 +25,4 @@ A small host still has a connection for each plane on each link. Its first large
 
 ## Test
 
-`test_host_with_few_cpus_has_fewer_threads_and_no_reserve` in `tests/network/test_data_threads.py`.
+`DataThreadPlanTest`, and `test_planes_of_a_host_with_few_cpus_share_its_threads` in `tests/network/test_data_threads.py`.

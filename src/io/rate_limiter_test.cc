@@ -1,5 +1,6 @@
 #include "io/rate_limiter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -99,6 +100,19 @@ TEST(RateLimiterTest, ChangesBetweenUnlimitedAndFinite) {
 TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {
   RateLimiter limiter(0, 0s);
   EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 0s), kLargeBacklog);
+}
+
+// An expected failure: JB840.
+TEST(RateLimiterTest, SmallStepGetsAShareBesideTheBacklogOfAnotherThread) {
+  RateLimiter node_limiter(kRate, Time{});
+  RateLimiter plane_limiter(kRate, Time{});
+  plane_limiter.ShareBucket(node_limiter);
+  std::size_t queued_bytes = 10'000;  // 10 ms of the link.
+  for (Time now{}; now < 100ms; now += 100us) {
+    SendAllowedBytes(plane_limiter, kLargeBacklog, now);
+    queued_bytes -= SendAllowedBytes(node_limiter, queued_bytes, now);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(queued_bytes, 0), "queued_bytes");
 }
 
 }  // namespace

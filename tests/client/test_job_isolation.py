@@ -8,7 +8,13 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import assert_results_equal, make_batches, start_small_cluster, wait_until
+from python_support import (
+    assert_results_equal,
+    make_batch,
+    make_batches,
+    start_small_cluster,
+    wait_until,
+)
 
 LARGE_LAYER, OTHER_LAYER = 0, 1
 
@@ -105,3 +111,33 @@ def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other(
             is_stopped.set()
         for future in futures:
             future.result()
+
+
+def test_prefill_on_another_rank_of_a_worker_yields_to_a_high_priority_job():
+    batch_sizes, prefill_token_count = [], 20000
+
+    def run_experts(layer, experts, row_counts, rows):
+        batch_sizes.append(len(rows))
+        time.sleep(len(rows) * 2e-4)
+        return rows
+
+    with (
+        start_small_cluster("2x2x1", experts=4, top_k=1, expert_mode="client") as cluster,
+        cluster.connect(batched_expert_fn=run_experts),
+        cluster.connect([2], durable=False, timeout=120) as prefill_client,
+        cluster.connect([3], durable=False, timeout=120, priority="high") as decode_client,
+        ThreadPoolExecutor() as executor,
+    ):
+        prefill_batch = make_batch(prefill_client.settings, prefill_token_count)
+        decode_batch = make_batch(decode_client.settings, 2)
+        prefill_batch[1][:], decode_batch[1][:] = 1, 0
+        for _ in range(20):
+            decode_client.exchange({3: decode_batch})
+        prefills = executor.submit(
+            lambda: [prefill_client.exchange({2: prefill_batch}) for _ in range(2)]
+        )
+        while not prefills.done():
+            decode_client.exchange({3: decode_batch})
+        prefills.result()
+    # A decode step waits for one batch, which should take about 20 ms. This limit takes 1 s.
+    assert max(batch_sizes) < prefill_token_count / 4

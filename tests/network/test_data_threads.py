@@ -169,25 +169,21 @@ def test_starved_data_thread_between_hosts_is_no_bad_link(create_hosts):
         assert_results_equal(result, batches)
 
 
-def test_host_with_few_cpus_has_fewer_threads_and_no_reserve(create_hosts):
-    hosts = create_hosts("--link-rate=unlimited", "--hidden=7168")
-    cpus = sorted(os.sched_getaffinity(0), reverse=True)
-    host_cpus = {"a": cpus, "b": cpus[:1], "c": cpus[-3:]}
+def test_planes_of_a_host_with_few_cpus_share_its_threads(create_hosts):
+    options = {name: f"z={index} etcd" for index, name in enumerate("abc")}
+    hosts = create_hosts("--link-rate=unlimited", "--hidden=7168", **options, d="z=3")
+    cpus = sorted(os.sched_getaffinity(0))
+    host_cpus = {"a": cpus, "b": cpus, "c": cpus, "d": cpus[-3:]}
 
     def start_host(name):
         os.sched_setaffinity(0, host_cpus[name])  # Of this thread, which its children inherit.
         hosts.start(name)
 
-    with ThreadPoolExecutor(3) as executor:
-        list(executor.map(start_host, "abc"))
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(start_host, host_cpus))
     hosts.wait_until_healthy()
-    for machine, name in enumerate("abc"):
-        thread_ids = find_data_threads(hosts.directory / name, machine)
-        assert len(thread_ids) == min(4, len(host_cpus[name]))
-    status = Path(f"/proc/{find_data_threads(hosts.directory / 'b', 1)[0]}/status").read_text()
-    anonymous_kib = int(status.split("RssAnon:")[1].split()[0])
-    assert anonymous_kib < 112 << 10
-    for rank, name in enumerate("abc"):
+    for rank, name in ((0, "a"), (3, "d")):
+        assert len(find_data_threads(hosts.directory / name, rank)) == min(4, len(host_cpus[name]))
         with hulmesh.connect(hosts.directory / name, [rank]) as client:
             batches = make_batches(client, 100)
             assert_results_equal(client.exchange(batches), batches)
