@@ -46,6 +46,9 @@ A worker can raise for some experts only, as when one of its devices has failed 
 | | **An expert of one layer** | Chosen, up to 4,096 for a worker, which then fails as a whole |
 | After the replica has moved away | Forget the failure | A search would move it back as the only one, and an expert that raises everywhere would move for ever |
 | | **Keep it until a success** | Chosen. The recovery of a whole worker forgets those that it no longer has |
+| Failures while the whole worker fails | Count them | After a transient fault, the rebalancer moved 112 of 128 replicas ([PL888](bugs/PL888-recovered-workers-lose-their-experts.md)) |
+| | Ignore them | A broken layer fails whole batches, and would never be marked |
+| | **Count them from the second outage without a success of that expert** | Chosen |
 | No candidate without a failure | Leave the expert without a host | Invalid rows would make the next crash a permanent outage |
 | | **Repair again, counting all replicas** | Chosen. The expert keeps replicas whose tokens can show the recovery |
 

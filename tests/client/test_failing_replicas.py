@@ -80,6 +80,33 @@ def test_place_replaces_a_failing_replica_and_never_returns_to_it(run_hulmesh):
         exchange_and_check(client)
 
 
+def test_outage_of_a_whole_worker_marks_only_experts_that_fail_again():  # PL888
+    failing_layers = {0, 1, 2}
+
+    def run_expert(layer, expert, rows):
+        if layer in failing_layers:
+            raise RuntimeError("out of device memory")
+        return run_scaling_expert(layer, expert, rows)
+
+    with (
+        start_small_cluster("1x1x1", expert_mode="client", copies=1, layers=3) as cluster,
+        cluster.connect(expert_fn=run_expert) as client,
+    ):
+
+        def list_failing_layers(*layers):
+            for layer in layers:
+                client.exchange(make_batches(client, 64), layer=layer, allow_refused=True)
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            return {replica["layer"] for replica in cluster.get_status()["failing_replicas"]}
+
+        for layer in (0, 1, 2) * 3:
+            client.exchange(make_batches(client, 64), layer=layer, allow_refused=True)
+        wait_until(lambda: cluster.get_status()["absent_workers"])
+        failing_layers -= {0, 1}
+        assert list_failing_layers(0) == set()
+        wait_until(lambda: list_failing_layers(2, 2, 2, 0) == {2})
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="PL881", run=False)
 def test_invalid_rows_of_a_client_block_no_later_drain(run_hulmesh):
     def run_expert(layer, expert, rows):

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/client_messages.h"
@@ -16,6 +17,10 @@ struct WorkerHealth {
   std::uint64_t report_count = 0;  // Of ExpertStates. Each further failed batch sends one.
   // An expert stays after it has moved away, so that no change relies on this machine for it again.
   std::set<LayerExpert> failing_experts;
+  // An outage is a period of `is_failing`. One outage says nothing about a single expert, which is
+  // failing only if it also raises in a later one, or outside of one.
+  std::uint64_t ended_outage_count = 0;
+  std::map<LayerExpert, std::uint64_t> first_outage_indexes;  // Since each one's latest success.
 
   // The experts of `state` must be valid for `placement`, the one in use.
   void ApplyReport(const ExpertState& state, const Placement& placement, MachineId machine);
