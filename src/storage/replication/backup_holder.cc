@@ -426,7 +426,8 @@ void BackupHolder::RequestDueSync(Time now) {
       continue;
     }
     has_next_call = true;
-    is_due |= now >= deferral_end_time_ || !ExpectsFurtherSeal(confirmation.id.call);
+    is_due |=
+        now >= deferral_end_time_ || has_silent_links_ || !ExpectsFurtherSeal(confirmation.id.call);
   }
   deferral_end_time_ =
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;

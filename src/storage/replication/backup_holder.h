@@ -30,6 +30,12 @@ class BackupHolder {
   void HandleRegistryChanged();
   // As in ResultStore.
   void RequestSync(const CallId& call);
+  // While links seem not to deliver, a sync waits for no further copy of its call. That copy's rank
+  // may have turned to another holder.
+  void SetHasSilentLinks(bool has_silent_links) {
+    has_deferral_changed_ |= has_silent_links;
+    has_silent_links_ = has_silent_links;
+  }
 
   void HandleReservation(MachineId rank, const BackupReservation& message);
   void HandleRow(MachineId rank, const BackupRow& message);
@@ -127,6 +133,7 @@ class BackupHolder {
   std::vector<Confirmation> deferred_confirmations_;
   std::map<JobId, CallIndex> requested_calls_;  // The latest of RequestSync, until it is decided.
   bool has_deferral_changed_ = false;
+  bool has_silent_links_ = false;
   Time deferral_end_time_ = kNever;  // While they only wait for other copies of the same call.
   std::deque<Confirmation> confirmations_;
   Time report_time_ = kNever;             // No later than the earliest of `confirmations_`.

@@ -105,7 +105,7 @@ TEST(BackupTest, StartsEarlyWritesOnlyWhileASyncIsAboutToFollow) {
   EXPECT_GT(count_write_backs(3), 0U);
 }
 
-TEST(BackupTest, CopiesOfOneCallShareASyncUnlessARankIsLateOrCancels) {
+TEST(BackupTest, CopiesOfOneCallShareASyncUnlessARankIsLateOrCancelsOrALinkIsSilent) {
   TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();
   const auto finish_first_rank = [&] {
@@ -127,6 +127,14 @@ TEST(BackupTest, CopiesOfOneCallShareASyncUnlessARankIsLateOrCancels) {
   cluster.machines[1].store->AbandonResults(call);
   cluster.Run({});
   EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  cluster.Decide(call, {0});
+
+  call = finish_first_rank();
+  for (const MachineId id : {0, 1})
+    cluster.machines[id].store->AvoidHolders({}, {MakeLinkId(2, 0)});
+  cluster.Run({});
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  for (const MachineId id : {0, 1}) cluster.machines[id].store->AvoidHolders({}, {});
   cluster.Decide(call, {0});
 
   call = finish_first_rank();

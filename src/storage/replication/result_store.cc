@@ -102,6 +102,7 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void AvoidHolders(const MachineSet& machines, std::vector<LinkId> links) override {
+    holder_.SetHasSilentLinks(!links.empty());
     source_.AvoidHolders(machines, std::move(links));
   }
   void RequestSync(const CallId& call) override { holder_.RequestSync(call); }
