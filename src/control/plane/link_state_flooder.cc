@@ -82,7 +82,9 @@ void LinkStateFlooder::HandleLinkStates(Port port, ByteView encoded_states) {
 void LinkStateFlooder::PublishLocalState(bool has_resigned, std::uint8_t exited_ports,
                                          const LocalFacts& facts) {
   losses_.RecordClosedLinks();
-  prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call, facts.call_event_count);
+  // A member that awaits the log of its epoch takes no backup meanwhile.
+  prober_.Poll(facts.has_step_in_flight || facts.has_undecided_call || !state_.IsServing(),
+               facts.call_event_count);
   const bool may_report_worker =
       prober_.CanReport() || state_.link_states.GetState(state_.machine).has_unresponsive_worker;
   LinkState local{.has_resigned = has_resigned,
