@@ -12,6 +12,20 @@ bool IsDeliveringSlowly(const LinkStateDatabase& link_states, LinkId link) {
          (capacity > 2 * LinkMonitor::kMaxStalledFraction && capacity < kMaxSlowCapacity);
 }
 
+// Equal links behind token buckets pass bursts at any rate, and reach their backlogs one by one. So
+// the upper quartile of all other cables' backlogs counts too, if at least three links have one.
+std::optional<double> FindClusterRate(const Topology& topology,
+                                      const LinkStateDatabase& link_states, LinkId link) {
+  std::vector<double> rates;
+  for (int other = 0; other < topology.GetLinkIdCount(); ++other) {
+    const float rate = link_states.GetBacklogRate(other);
+    if (rate > 0 && other != link && other != topology.GetReverseLink(link)) rates.push_back(rate);
+  }
+  if (rates.size() < 3) return std::nullopt;
+  std::ranges::sort(rates);
+  return rates[rates.size() * 3 / 4];
+}
+
 // The links that leave, or that enter, one host.
 class PeerGroup {
  public:
@@ -95,7 +109,8 @@ std::optional<double> FindPeerRate(const ClusterConfig& config,
   const std::optional<double> outbound_rate = outbound_peers.SelectRate();
   const std::optional<double> inbound_rate = inbound_peers.SelectRate();
   if (outbound_rate && inbound_rate) return std::min(outbound_rate, inbound_rate);
-  return outbound_rate ? outbound_rate : inbound_rate;
+  if (outbound_rate || inbound_rate) return outbound_rate ? outbound_rate : inbound_rate;
+  return FindClusterRate(topology, link_states, link);
 }
 
 }  // namespace hulmesh

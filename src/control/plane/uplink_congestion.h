@@ -20,7 +20,8 @@ namespace hulmesh {
 // Returns the bytes per second that an unlimited `link` with a backlog can expect, if the links
 // that may share its network have backlogs too: those of `record` that leave its sender's host, and
 // those that enter its receiver's. Each group counts with its second lowest rate, so that one other
-// slow cable hides nothing, or with its lowest if it has at most two links.
+// slow cable hides nothing, or with its lowest if it has at most two links. Without such a rate,
+// those of the whole cluster count.
 [[nodiscard]] std::optional<double> FindPeerRate(const ClusterConfig& config,
                                                  const LinkStateDatabase& link_states,
                                                  const EpochRecord& record, LinkId link);

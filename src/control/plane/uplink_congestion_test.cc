@@ -35,6 +35,14 @@ TEST_F(PeerRateTest, OneOtherSlowLinkAtEachEndIsNoReference) {
   EXPECT_EQ(GetPeerRate(), 9e6);
 }
 
+TEST_F(PeerRateTest, BacklogsOfThreeLinksElsewhereAreAReference) {
+  RecordBacklog(4, 0, 1e6);
+  RecordBacklog(7, 0, 1e6);
+  EXPECT_EQ(GetPeerRate(), std::nullopt);
+  RecordBacklog(8, 1, 2e6);
+  EXPECT_EQ(GetPeerRate(), 2e6);
+}
+
 TEST_F(PeerRateTest, LinksIntoTheSameHostAreAReferenceUntilTheirBacklogsEnd) {
   const Epoch epoch = machines[0]->state.record.epoch;
   RecordBacklog(0, 1, 9e6);

@@ -47,10 +47,11 @@ std::optional<BacklogMeter::Sample> BacklogMeter::TakeSample(const TcpObservatio
   // A stall that ends with the delivery of the whole backlog adds nothing.
   if (!progress_) {
     progress_ = previous;
+    backlog_start_time_ = previous.time;
     longest_silence_ = {};
   }
-  longest_silence_ = std::max(longest_silence_,
-                              std::min(counters.silence_time, observation.time - progress_->time));
+  longest_silence_ = std::max(
+      longest_silence_, std::min(counters.silence_time, observation.time - backlog_start_time_));
   if (counters.acknowledged_bytes == previous.counters.acknowledged_bytes) return std::nullopt;
   const TcpObservation start = *std::exchange(progress_, observation);
   if (start.time > sample_.start.time + kMaxSampleAge) sample_ = {};
@@ -74,6 +75,10 @@ std::optional<BacklogMeter::Finding> BacklogMeter::RecordObservation(
     const TcpObservation& observation, double max_slow_rate) {
   const std::optional<Sample> sample = TakeSample(observation);
   if (!sample) return std::nullopt;
+  if (sample->longest_silence > observation.GetMaxSilence(sample->GetRate())) {
+    slow_samples_ = {};
+    return std::nullopt;
+  }
   if (sample->start.time > std::exchange(sample_end_time_, observation.time) + kMaxSampleAge) {
     slow_samples_ = {};
     mean_duration_ = {};
@@ -82,8 +87,7 @@ std::optional<BacklogMeter::Finding> BacklogMeter::RecordObservation(
   slow_sample_count_ = slow_samples_.duration == Duration{} ? 1 : slow_sample_count_ + 1;
   slow_samples_.Add(*sample);
   const double rate = slow_samples_.GetRate();
-  if (rate >= max_slow_rate ||
-      sample->longest_silence > observation.GetMaxSilence(sample->GetRate())) {
+  if (rate >= max_slow_rate) {
     slow_samples_ = {};
     return std::nullopt;
   }

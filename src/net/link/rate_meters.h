@@ -39,6 +39,7 @@ class BacklogMeter {
   void UpdateMean(const Sample& sample);
 
   TcpObservation previous_;
+  Time backlog_start_time_{};
   std::optional<TcpObservation>
       progress_;                // The latest one of this backlog with newly acked bytes.
   Duration longest_silence_{};  // Since `progress_`.

@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "net/link/tcp_observation.h"
+
 namespace hulmesh {
 
 void TcpConnectionGroup::Member::SetSocket(const FileDescriptor* socket) {
@@ -11,7 +13,7 @@ void TcpConnectionGroup::Member::SetSocket(const FileDescriptor* socket) {
   const std::lock_guard lock(group_.mutex_);
   socket_ = socket;
   counters_ = {};
-  written_bytes_ = 0;
+  written_bytes_ = read_written_bytes_ = 0;
 }
 
 TcpConnectionGroup::Member& TcpConnectionGroup::AddMember() {
@@ -37,7 +39,11 @@ TcpConnectionGroup::Totals TcpConnectionGroup::ReadTotals() {
     const TcpCounters current = ReadTcpCounters(*member.socket_);
     const TcpCounters previous = std::exchange(member.counters_, current);
     unacknowledged_bytes += written_bytes - std::min(written_bytes, current.acknowledged_bytes);
-    if (written_bytes > current.acknowledged_bytes && silence_time != Duration{}) {
+    const TcpObservation earlier{
+        .counters = current,
+        .written_bytes = std::exchange(member.read_written_bytes_, written_bytes)};
+    if (earlier.GetUnacknowledgedBytes() >= earlier.GetMinBacklogBytes() &&
+        silence_time != Duration{}) {
       const bool is_silent =
           current.silence_time > Duration{} && !HasQueuedPackets(*member.socket_);
       silence_time = std::min(silence_time.value_or(Duration::max()),

@@ -26,12 +26,14 @@ class TcpConnectionGroup {
 
     TcpConnectionGroup& group_;
     const FileDescriptor* socket_ = nullptr;
-    TcpCounters counters_;  // Of `socket_`, as last read.
+    TcpCounters counters_;                  // Of `socket_`, as last read.
+    std::uint64_t read_written_bytes_ = 0;  // At that time.
     std::atomic<std::uint64_t> written_bytes_ = 0;
   };
 
   // The cumulative counters never decrease, also when a member's socket is replaced. The silence is
-  // the shortest of the members with unacknowledged bytes, and ends at the interface's queue.
+  // the shortest of the members whose backlog has lasted since the previous call, and zero if
+  // packets of one wait in this host's interface.
   struct Totals {
     TcpCounters counters;
     std::uint64_t written_bytes = 0;
