@@ -1,6 +1,6 @@
 # NW411: a slow link is never avoided without a link rate
 
-**Open.**
+**Fixed, apart from NW865 and NW868.**
 
 ## Found by
 
@@ -12,8 +12,16 @@ With the defaults of several hosts, a link at 10% of its rate keeps about half o
 
 ## Cause
 
-As read from the code: several hosts default to unlimited links, and `LinkMonitor` uses a measured rate only as a fraction of a finite `--link-rate`.
+Several hosts default to unlimited links, and a measured rate counted only as a fraction of a finite `--link-rate`.
+
+## Fix
+
+An unlimited TCP link is compared with its machine's highest throughput, and with the backlogs of its peers; see [the entry on slow links](../slow-links-without-a-rate.md), which also lists the cases that remain.
+
+## Cost
+
+Each TCP link's counters are read up to once a millisecond. Link states carry the rates of backlogs.
 
 ## Test
 
-`test_traffic_leaves_a_slow_link_without_a_link_rate` in `tests/network/test_open_network_bugs.py`, an expected failure. Only `--runxfail` runs it.
+`UnlimitedLinkIsMeasuredAgainstWhatItHasCarried` in `RateEstimatorTest`, and `PeerRateTest`. Only `--runxfail` runs the case on real processes, in `tests/network/test_open_network_bugs.py`.

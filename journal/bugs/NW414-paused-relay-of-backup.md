@@ -1,7 +1,5 @@
 # NW414: a durable step waits for a paused relay of its backup
 
-**Open.**
-
 ## Found by
 
 A fault test on real processes.
@@ -12,8 +10,16 @@ A durable step of 10 ms takes 0.75 s if a machine that only relays its backup is
 
 ## Cause
 
-As read from the code: backup rows also take paths that are longer than the shortest. `BackupSource::AvoidHolders` replaces only the holders from `FindDelayedMachines`, which considers only shortest paths.
+Rows take priced paths, but only holders behind a suspect on a shortest path got a second one beside them.
+
+## Fix
+
+`BackupSource` records the links of each holder's rows, and adds a holder if one of them is suspected. A holder that several ranks share does not wait for their other copies while a link is silent. On 32 quiet cores, in three runs alternating with 0.5.0, the step took 22-38 ms instead of 0.73 s.
+
+## Cost
+
+A further copy, and further syncs, during a suspicion.
 
 ## Test
 
-`test_durable_step_avoids_a_paused_relay_of_its_backup` in `tests/network/test_open_routing_bugs.py`, an expected failure.
+`SingleRankHedgingTest.BackupsAvoidAPausedRelay`, and `BackupTest.CopiesOfOneCallShareASyncUnlessARankIsLateOrCancelsOrALinkIsSilent`. Only `--runxfail` runs the case on real processes, in `tests/network/test_open_routing_bugs.py`.

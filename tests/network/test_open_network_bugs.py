@@ -1,7 +1,6 @@
-"""Scenarios on slow, lossy or miswired links, each in namespaces of its own.
+"""Expected failures on slow, lossy or miswired links, each in namespaces of its own.
 
-Expected failures with run=False take up to minutes and depend on the host's speed.
---runxfail runs them.
+Those with run=False take up to minutes and depend on the host's speed. --runxfail runs them.
 """
 
 import json
@@ -15,6 +14,9 @@ import pytest
 import real_links
 
 import open_network_scenarios as scenarios
+
+# These cases are fixed. Only --runxfail runs them.
+depends_on_speed = pytest.mark.xfail(reason="depends on the host's speed", run=False)
 
 
 @pytest.fixture
@@ -43,9 +45,15 @@ def run_scenario(hulmesh_path):
     return run_function
 
 
+@depends_on_speed
 def test_traffic_leaves_a_slow_link_without_a_link_rate(run_scenario):
     # The link has 9% of the machine's capacity.
     assert run_scenario(scenarios.measure_share_of_slow_link_without_rate) <= 0.25
+
+
+@depends_on_speed
+def test_traffic_leaves_a_slow_tcp_link_within_two_short_steps(run_scenario):
+    assert set(run_scenario(scenarios.list_short_steps_on_slow_link)) <= {0, 1}
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW417")
@@ -58,6 +66,16 @@ def test_first_start_accepts_an_ipv6_cable_without_a_carrier(run_scenario):
 def test_first_start_names_swapped_ipv6_cables(run_scenario):
     messages = run_scenario(scenarios.start_hosts_with_swapped_ipv6_cables, timeout=60)
     assert "but should lead to" in messages, messages
+
+
+@depends_on_speed
+def test_probes_of_lossy_links_with_a_high_rate_fail_no_step(run_scenario):
+    assert run_scenario(scenarios.run_steps_on_lossy_fast_links) is None
+
+
+@depends_on_speed
+def test_machine_with_32_data_threads_rejoins_under_packet_loss(run_scenario):
+    assert run_scenario(scenarios.restart_machine_with_many_threads_under_loss) == [3, []]
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="OP428", run=False)

@@ -3,21 +3,24 @@
 Usage: open_network_scenarios.py PROGRAM DIRECTORY FUNCTION. Prints the function's result as JSON.
 """
 
+import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import numpy as np
 from real_links import run_command
 
 import hulmesh
 from hosts_support import CustomHosts, run_in_parallel
-from link_loads import read_link_bytes
+from link_loads import PORT_COUNT, generate_trace, make_trace_batches, read_link_bytes
 from lossy_hosts import LossyHosts
-from python_support import make_batch
+from python_support import make_batch, make_batches
 
 SMALL_MODEL_FLAGS = ("--experts=12", "--top-k=2", "--hidden=64")
 
@@ -71,13 +74,13 @@ def start_three_hosts(directory, *flags):
 
 
 def measure_share_of_slow_link_without_rate(directory):
-    """Returns the slow link's share of machine 0's bytes once it is degraded, or after 20 steps."""
+    """Returns the slow link's share of machine 0's bytes in the steps after the second."""
     (directory / "placement.json").write_text('{"physical_to_logical_map": [[-1, 0, -1]]}')
     flags = ("--torus=1x1x3", "--experts=1", "--top-k=1", "--hidden=1024", "--copies=1")
     start_three_hosts(directory, *flags, f"--placement={directory}/placement.json")
     limit_links(directory, [(0, 1), (0, 2), (1, 2)], 42)
     with hulmesh.connect(directory / "a", [0], timeout=60) as client:
-        batches = {0: make_batch(client.settings, 256)}
+        batches = {0: make_batch(client.settings, 2048)}
 
         def run_steps(step_count):
             for _ in range(step_count):
@@ -86,14 +89,40 @@ def measure_share_of_slow_link_without_rate(directory):
 
         run_steps(4)
         limit_links(directory, [(0, 1)], 4.2)
-        for _ in range(20):
-            initial_bytes = run_steps(1)
-            status = run_hulmesh("status", "--json", f"--state-dir={directory}/a").stdout
-            links = json.loads(status)["degraded_links"]
-            if (0, "+z") in [(each["machine"], each["direction"]) for each in links]:
-                break
+        initial_bytes = run_steps(2)
         sent_bytes = run_steps(3) - initial_bytes
     return sent_bytes[4] / sent_bytes.sum()  # Port 4 is +z.
+
+
+def list_short_steps_on_slow_link(directory):
+    """Returns the steps since a link's slowdown in which it has over 30% of its earlier bytes."""
+    flags = ("--torus=3x3x3", "--experts=32", "--top-k=4")
+    trace = generate_trace(run_hulmesh, directory / "trace.npy", *flags, "--tokens=8", "--steps=30")
+    start_three_hosts(directory, *flags, "--link-rate=50Mbit")
+    machines = {directory / name: range(9 * z, 9 * z + 9) for z, name in enumerate("abc")}
+    with contextlib.ExitStack() as stack:
+        clients = [
+            stack.enter_context(hulmesh.connect(path, ranks, world=range(27), launch_id="a"))
+            for path, ranks in machines.items()
+        ]
+
+        def read_token_bytes():
+            counters = np.concatenate([read_link_bytes(*each) for each in machines.items()])
+            return counters[:, :2].sum(axis=1)
+
+        def run_steps(steps):
+            counters = [read_token_bytes()]
+            for ids in steps:
+                for step in [each.submit(make_trace_batches(each, ids)) for each in clients]:
+                    step.result()
+                counters.append(read_token_bytes())
+            return np.diff(counters, axis=0)
+
+        mean_bytes = run_steps(trace[:10]).mean(axis=0)
+        machine = int(mean_bytes[4::PORT_COUNT].argmax())  # Port 4 is +z, which joins two hosts.
+        link = PORT_COUNT * machine + 4
+        limit_links(directory, [(machine, (machine + 9) % 27)], 5)
+        return np.flatnonzero(run_steps(trace[10:])[:, link] > 0.3 * mean_bytes[link]).tolist()
 
 
 def start_host_without_carrier(directory):
@@ -153,6 +182,44 @@ def start_hosts_with_swapped_ipv6_cables(directory):
         ).stderr
 
     return "".join(run_in_parallel(start_host, names))
+
+
+def run_steps_on_lossy_fast_links(directory):
+    """Returns the first error, or None."""
+    flags = ("--torus=2x2x1", "--experts=8", "--top-k=2", "--hidden=2048", "--link-rate=100Gbit")
+    hosts = LossyHosts(directory, run_hulmesh, 4, *flags)
+    hosts.round_trip_seconds.value, hosts.loss_probabilities[:] = 0.1, [0.05] * 4
+    client = hulmesh.connect(directory / "h3", [3])
+    try:
+        for seed in range(5):  # Each takes about 7 s with the default rate.
+            client.exchange(make_batches(client, 512, seed), timeout=20)
+    except (hulmesh.StepFailed, hulmesh.OutcomeUnknown) as error:
+        return str(error)
+    finally:
+        client.close(wait=False)
+
+
+def restart_machine_with_many_threads_under_loss(directory):
+    """Returns the member count and the links' problems after the first restart that leaves any."""
+    flags = ("--torus=3x1x1", *SMALL_MODEL_FLAGS, "--data-threads=32")
+    hosts = LossyHosts(directory, run_hulmesh, 3, *flags)
+    hosts.loss_probabilities[2] = 0.1
+
+    def summarize_status():
+        status = hosts.get_status()
+        problems = [each["message"] for each in status["problems"] if "link" in each["kind"]]
+        return [status.get("member_count"), problems]
+
+    for _ in range(2):
+        os.kill(read_node_process_id(directory, 2), signal.SIGKILL)
+        time.sleep(2)
+        deadline = time.monotonic() + 70
+        hosts.run("h2", "up", "--timeout=70", check=False)
+        while (summary := summarize_status()) != [3, []]:
+            if time.monotonic() > deadline:
+                return summary
+            time.sleep(1)
+    return summary
 
 
 def stop_drained_host_far_from_root(directory):
