@@ -45,5 +45,5 @@ None.
 
 ## Test
 
-`CallTrackerTest.CommitLeavesNoWorkForCallsThatHaveStarted`. No test asserts the time, since tests must pass on a loaded host; `experiments/send_window.py` measures it.
+`CallTrackerTest.CommitLeavesNoWorkForCallsThatHaveStarted`. No test asserts the time, since tests must pass on a loaded host; `experiments/send_window.py` measures it, and `tests/client/test_full_windows.py` runs 256 durable jobs with `--runxfail`.
 `FlowControlTest.CallsOfOneRankShareOneWindowOldestFirst`, `OutcomeNotifierTest` and the simulator's campaigns check that no call is left unvisited.

@@ -317,6 +317,15 @@ bool StorageAdapter::HasBacklogMemory(std::size_t byte_count) {
   return node_.backlog_limit.HasSpace(byte_count);
 }
 
+bool StorageAdapter::HasReadMemory(std::size_t byte_count) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkQueue& queue = node_.transport.GetQueue(port);
+    byte_count +=
+        queue.GetByteCount() - queue.GetStreamByteCount() - queue.GetRelayedBackupByteCount();
+  }
+  return node_.read_limit.HasSpace(byte_count);
+}
+
 void StorageAdapter::SendEtcdRequest(const EtcdRequest& request) {
   node_.environment.SendEtcdRequest(request);
 }

@@ -63,6 +63,7 @@ class StorageAdapter final : public StorageEnvironment {
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
   [[nodiscard]] bool HasBacklogMemory(std::size_t byte_count) override;
+  [[nodiscard]] bool HasReadMemory(std::size_t byte_count) override;
   void SendEtcdRequest(const EtcdRequest& request) override;
   void SendDirectRequest(std::uint64_t request_id, MachineId destination,
                          ByteView message) override;
@@ -144,6 +145,7 @@ struct NodeComponents {
   std::unique_ptr<ResultStore> store;
   MemoryAdmission memory;
   BufferLimit backlog_limit{memory, now, /*sharing_count=*/1};
+  BufferLimit read_limit{memory, now, /*sharing_count=*/1};
   NodeShards shards;
   Exchange exchange;
   JobService jobs;

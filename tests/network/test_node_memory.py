@@ -254,6 +254,29 @@ def test_relay_of_backups_survives_a_slow_link(create_hosts, thread_count):
         step.result()
 
 
+@pytest.mark.xfail(strict=False, reason="JB844")
+def test_relay_of_concurrent_fetches_survives_a_slow_link(create_hosts):
+    flags = ("--topology=mesh:1x1x8", "--experts=8", "--top-k=1", "--hidden=4096", "--no-fsync")
+    flags += ("--link-rate=400Mbit", "--compression=off", "--allow-faults", "--data-threads=1")
+    hosts = create_hosts(a="machines=0 etcd", b="machines=1-2 etcd", c="machines=3-7 etcd")
+    hosts.flags = flags
+    hosts.start_all()
+    relay_process_id = int((hosts.directory / "b/machines/2/pid").read_text().split()[0])
+    with contextlib.ExitStack() as exit_stack:
+        client, *readers = [
+            exit_stack.enter_context(hulmesh.connect(hosts.directory / host, [rank]))
+            for host, rank in zip("accccc", (0, 3, 4, 5, 6, 7), strict=True)
+        ]
+        step = client.exchange({0: make_batch(client.settings, 32)}).step
+        limit_process_memory(relay_process_id, 12)
+        link_flags = ("--machine=2", "--direction=+z", "--fraction=0.1", "--one-way")
+        hosts.run("b", "fault", "slow_link", *link_flags)
+        with ThreadPoolExecutor(60 * len(readers)) as executor:
+            for reader in readers * 60:
+                executor.submit(reader.fetch, step, 0, timeout=3)
+        assert is_running(relay_process_id)
+
+
 @pytest.mark.xfail(strict=False, reason="PL404")
 def test_node_survives_a_placement_that_does_not_fit_its_memory():
     flags = {"experts": 8192, "layers": 256, "data_threads": 1}

@@ -13,6 +13,15 @@ constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
 constexpr std::size_t kChunkBytes = 8 << 10;
 constexpr std::size_t kMaxUnreadBytes = 1 << 20;
 constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
+// No event says that the link queues have drained.
+constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(1);
+
+// The last timeout is unlimited, since the requester would repeat that attempt without a delay.
+Duration GetReadTimeout(const ReadRequest& request) {
+  return request.timeout_count < kMaxTimeoutCount
+             ? ScaleTimeout(kTransferTimeout, request.timeout_count)
+             : kNever;
+}
 
 }  // namespace
 
@@ -31,6 +40,7 @@ void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
 }
 
 void CopyTransfer::EndEpoch() {
+  waiting_requests_.clear();
   for (PendingRead& read : reads_) read.address.reset();
 }
 
@@ -64,6 +74,22 @@ void CopyTransfer::DiscardCorruptCopy(ResultId id) {
 }
 
 void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequest& request) {
+  waiting_requests_.emplace_back(address, request);
+  StartWaitingReads();
+}
+
+// While a read is overdue, the requests go on to get their answer that the disk is slow.
+void CopyTransfer::StartWaitingReads() {
+  while (!waiting_requests_.empty() &&
+         (now_ >= GetReadDeadline(GetReadTimeout(waiting_requests_.front().second)) ||
+          environment_.HasReadMemory(read_bytes_))) {
+    const auto [address, request] = waiting_requests_.front();
+    waiting_requests_.pop_front();
+    StartRead(address, request);
+  }
+}
+
+void CopyTransfer::StartRead(const ReplyAddress& address, const ReadRequest& request) {
   const auto priority = request.is_fetch ? StoragePriority::kFetch : StoragePriority::kBulk;
   const auto report_missing_copy = [this, priority,
                                     id = request.id](const ReplyAddress& requester) {
@@ -72,20 +98,19 @@ void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequ
   };
   const std::optional<CopyNumber> number = catalog_.FindCopy(request.id);
   if (!number) return report_missing_copy(address);
-  // The last timeout is unlimited, since the requester would repeat that attempt without a delay.
-  const Duration timeout = request.timeout_count < kMaxTimeoutCount
-                               ? ScaleTimeout(kTransferTimeout, request.timeout_count)
-                               : kNever;
+  const Duration timeout = GetReadTimeout(request);
   if (now_ >= GetReadDeadline(timeout)) return SendSlowReply(address);
   reads_.push_back({address, timeout});
   const RowChunk chunk{request.download_id, *store_.FindSeal(*number),
                        MixBits(incarnation_) + *number, request.row_index};
   const std::size_t window_bytes = kMinWindowBytes
                                    << std::min(request.window_exponent, kMaxWindowExponent);
+  read_bytes_ += window_bytes;
   store_.StartRead(*number, request.row_index, window_bytes,
                    [=, this](std::optional<std::span<const StoredRow>> rows) {
                      const std::optional<ReplyAddress> requester = reads_.front().address;
                      reads_.pop_front();
+                     read_bytes_ -= window_bytes;
                      if (!requester) return;
                      if (!rows) return report_missing_copy(*requester);
                      SendWindow(*requester, priority, chunk, *rows);
@@ -107,6 +132,7 @@ void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
 
 void CopyTransfer::Poll(Time now) {
   now_ = now;
+  StartWaitingReads();
   for (PendingRead& read : reads_) {
     read.start_time = std::min(read.start_time, now);
     if (!read.address || now < GetReadDeadline(read.timeout)) continue;
@@ -120,7 +146,7 @@ void CopyTransfer::Poll(Time now) {
 }
 
 Time CopyTransfer::GetNextDeadline() const {
-  Time deadline = kNever;
+  Time deadline = waiting_requests_.empty() ? kNever : now_ + kMemoryCheckInterval;
   for (const PendingRead& read : reads_) {
     if (read.start_time == kNever) return {};
     if (read.address) deadline = std::min(deadline, GetReadDeadline(read.timeout));

@@ -92,6 +92,8 @@ class CopyTransfer {
     Time start_time = kNever;  // Until the next Poll.
   };
 
+  void StartWaitingReads();
+  void StartRead(const ReplyAddress& address, const ReadRequest& request);
   void SendWindow(const ReplyAddress& address, StoragePriority priority, RowChunk chunk,
                   std::span<const StoredRow> rows);
   void SendSlowReply(const ReplyAddress& address);
@@ -113,6 +115,8 @@ class CopyTransfer {
   std::uint64_t download_id_ = 0;
   std::map<std::uint64_t, Download> downloads_;
   std::deque<PendingRead> reads_;
+  std::size_t read_bytes_ = 0;                                         // The windows of `reads_`.
+  std::deque<std::pair<ReplyAddress, ReadRequest>> waiting_requests_;  // For memory.
 };
 
 }  // namespace hulmesh

@@ -38,6 +38,23 @@ TEST(CopyTransferTest, WindowOfAFetchGrowsAtALongRoundTrip) {
   EXPECT_GT(MeasureLargestWindow(/*latency=*/800ms, /*byte_time=*/8ns), 2048U);
 }
 
+TEST(CopyTransferTest, HolderWithoutMemoryReadsOnlyOnceItHasSome) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, /*rank=*/0, 100);
+  cluster.Run();
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Run();
+  for (auto& machine : cluster.machines) machine.has_read_memory = false;
+  cluster.bulk_bytes = 0;
+  cluster.machines[3].store->HandleFetch(1, {1, step, 0});
+  cluster.Run(100ms);
+  EXPECT_EQ(cluster.bulk_bytes, 0U);
+  for (auto& machine : cluster.machines) machine.has_read_memory = true;
+  cluster.Run(10ms);
+  EXPECT_EQ(cluster.TakeFetched(3).value().rows.size(), 100U);
+}
+
 TEST(CopyTransferTest, WindowOfAFetchStaysSmallAtAShortRoundTrip) {
   EXPECT_LE(MeasureLargestWindow(/*latency=*/1ms, /*byte_time=*/1ns), 256U);
   // On a slow link, one doubling shows that the rate is the limit.

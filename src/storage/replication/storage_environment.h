@@ -45,6 +45,9 @@ class StorageEnvironment {
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId connection) const = 0;
   // True if the memory takes further rows after `byte_count` that came during the disk's backlog.
   [[nodiscard]] virtual bool HasBacklogMemory(std::size_t byte_count) = 0;
+  // True if the memory takes a further read for another machine, beside reads of `byte_count` and
+  // the storage records in the link queues.
+  [[nodiscard]] virtual bool HasReadMemory(std::size_t byte_count) = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
   virtual void SendEtcdRequest(const EtcdRequest& request) = 0;
   // As Router::SortBackupHolders.

@@ -94,6 +94,9 @@ class TestStoreCluster {
       return is_client_paused ? client_bytes.size() : 0;
     }
     [[nodiscard]] bool HasBacklogMemory(std::size_t /*byte_count*/) override { return has_memory; }
+    [[nodiscard]] bool HasReadMemory(std::size_t /*byte_count*/) override {
+      return has_read_memory;
+    }
     void SendEtcdRequest(const EtcdRequest& request) override {
       EtcdResponse response{request.request_id, EtcdStatus::kApplied};
       for (const KeyRange& range : request.reads) {
@@ -123,6 +126,7 @@ class TestStoreCluster {
     Bytes client_bytes;
     std::string warnings;
     bool is_client_paused = false;
+    bool has_read_memory = true;
     bool has_memory = true;
     bool has_path_to_etcd = true;
     bool is_cut_off = false;  // From the next epoch on, it runs but is no member.
