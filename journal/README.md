@@ -32,6 +32,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Routing
 
+- [Prices for a layer's whole demand](routing-layer-demand.md)
+- [A first pass without waiting](routing-first-steps.md)
 - [Holds and stretches only where they can keep the load promise](routing-replicas.md)
 - [One pace rule in place of the holds](routing-pace.md)
 - [Rotating over a hot host's links](routing-port-rotation.md)
@@ -53,6 +55,10 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 
 ## Data plane
 
+- [Where the time of small steps goes at full size](time-small-steps.md)
+- [The critical path of a decode layer](decode-handoffs.md)
+- [Padding](padding.md)
+- [The send window after drops](send-window.md)
 - [Bounding every queue](memory-bounds.md)
 - [A boundary between the data plane and the control plane](data-plane-boundary.md)
 - [A plane for each thread](data-threads.md)
