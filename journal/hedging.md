@@ -166,6 +166,5 @@ The step of the faults waits for the detection of the cut links, as above. The t
 
 - A rank of the job on the silent machine, an only replica there, and the root.
 - A step that is held for its prices, whose waves use the epoch's tree.
-- A backup row whose priced path, unlike all shortest ones, crosses the suspect.
 - Failures, attachments and placement changes, which reach the root by unicast.
 - Links under the unicast policies, which only choose another replica.

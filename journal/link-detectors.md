@@ -11,7 +11,7 @@ A stall had two ways into the damper, of which the simulator reached one.
 | Question | Who measures | Who decides |
 |---|---|---|
 | Is the neighbor silent? | Frames and heartbeats | `LinkMonitor` |
-| What is the link's rate? | The emulated wire, or `RateEstimator` on TCP | `LinkMonitor` |
+| What is the link's rate? | The emulated wire, or `RateEstimator` on TCP, [also without a rate](slow-links-without-a-rate.md) | `LinkMonitor` |
 | Is it stalled? | That rate, or `ProgressChecker` on TCP | `LinkMonitor`, and then the damper |
 | Is the machine short of CPU time? | `StallMonitor` | `LinkMonitor` |
 | Does it pass large packets? | Nobody: a connection starts with 16 KiB, and is published only after the digest behind them | |

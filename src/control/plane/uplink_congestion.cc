@@ -1,5 +1,7 @@
 #include "control/plane/uplink_congestion.h"
 
+#include <utility>
+
 #include "dataplane/transport/link_monitor.h"
 
 namespace hulmesh {
@@ -17,7 +19,7 @@ bool IsDeliveringSlowly(const LinkStateDatabase& link_states, LinkId link) {
 std::optional<double> FindClusterRate(const Topology& topology,
                                       const LinkStateDatabase& link_states, LinkId link) {
   std::vector<double> rates;
-  for (int other = 0; other < topology.GetLinkIdCount(); ++other) {
+  for (LinkId other = 0; std::cmp_less(other, topology.GetLinkIdCount()); ++other) {
     const float rate = link_states.GetBacklogRate(other);
     if (rate > 0 && other != link && other != topology.GetReverseLink(link)) rates.push_back(rate);
   }

@@ -1,0 +1,46 @@
+# Finding a slow link without a rate, and in short steps
+
+## Problem
+
+With the defaults of several hosts, a link at 10% was never drained ([NW411](bugs/NW411-slow-link-without-link-rate.md)). With a rate it took 6 to 10 short steps, or over 12 on shaped veth pairs
+([NW412](bugs/NW412-slow-tcp-link-in-short-steps.md)). Any faster rule must not degrade the links of a shared network, of a slow receiver or of an overloaded host.
+
+All figures are from real processes, most from `experiments/slow_link_detection.py` on 3x3x3, on 32 cores at a load of 50 to 540. Each is one run unless stated.
+
+## The evidence of slowness
+
+| Option | Result |
+|---|---|
+| Three samples of 25 ms in one backlog, kept up by a probe | 2 to 10 short steps. If both directions are slow, acknowledgements wait behind the other one's probe and arrive at once, so no backlog has three samples |
+| **Backlogs that add up to 100 ms and 30 segments, at the rate of the faster direction** | 1 or 2 steps in 8 of 8 runs. The other direction's rate tells late acknowledgements from a slow path |
+
+The second option degraded 7 links around a receiver that was paused for 150 ms at a time. I had assumed that such a receiver closes its window. Long before that, Linux delays each acknowledgement by 40 ms,
+and the sender delivers one congestion window each time. A slow path is never that silent, unless its packets wait in the sender's own interface. A sample with such a silence is dropped now, and that case has none.
+With a link rate, four data threads and overloaded cores, three runs had 3, 0 and 1 false degradations, and the previous code 10.
+
+A link whose queue delays its heartbeats is closed, and the next connection had to find it again, which cost a step of 2 to 3 s. An estimate below 25% now outlasts the connection.
+
+## The reference
+
+A machine's peak throughput alone would degrade all links of a saturated interface. So the link states carry the rates of backlogs, and the peers' rate is the reference if it is lower.
+
+| What a link publishes | False degradations in three shared networks | A cable of 400 Mbit/s at 10%, on overloaded hosts |
+|---|---|---|
+| Its lowest recent sample | Not run. Late acknowledgements lowered a reference of 42 Mbit/s to 8, and a slow link was cleared | |
+| The mean of all samples | 0, 3, 4 | Not found; found in one step in 3 of 3 runs on quiet cores |
+| The same, if the samples are 40% of its bytes | 1, 17, 31 | Not found; on quiet cores as above |
+| The mean of the steady samples, if they are 40% of its bytes | 2, 40, 54 | Found |
+| **The mean of the steady samples** | 0, 0, 1 | Not found; not run on quiet cores |
+
+The runs have 25 to 40 steps, at a load of about 270, and the fourth row at 500. At a load of 190, the second and the last row had no false degradation in 140 steps.
+An even load is the normal state, so the rule with the fewest false degradations was chosen.
+
+## What remains
+
+- **NW865.** On overloaded hosts with data threads, healthy links have backlogs as slow as a cable at 10%, and hide it.
+- **NW864.** A peak can be the burst of a token bucket. With equal cables, buckets of 1 MB and one sender a step, up to 6 links were degraded after 10 to 15 of about 15 steps. With the rest of the cluster as a further reference, it is up to 3
+  after 6 to 11 of 14. The first link that empties its bucket looks exactly like one that has become slow. The steps took about 12% longer before that change, against 3 to 7 times as long with a slow link that is not found.
+- **NW868.** A slow link behind a bucket of 200 kB passes its probes, and gets traffic again in 4 to 6 of 29 steps. Ignoring a link that begins with a burst would fix NW864, and never drain this one.
+- Three slow links from or to one host, and a slow path between two hosts, count as a shared network. They need `--link-rate`.
+- A link that recovers is seen by its next probe, after 0.4 to 3.6 s.
+- The cost of reading the counters, and of the floods on hundreds of hosts, was not measured.
