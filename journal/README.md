@@ -36,6 +36,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [A first pass without waiting](routing-first-steps.md)
 - [Holds and stretches only where they can keep the load promise](routing-replicas.md)
 - [One pace rule in place of the holds](routing-pace.md)
+- [Finding a slow link without a rate, and in short steps](slow-links-without-a-rate.md)
 - [Rotating over a hot host's links](routing-port-rotation.md)
 - [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)

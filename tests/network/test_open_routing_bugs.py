@@ -80,6 +80,30 @@ def test_step_after_an_idle_interval_avoids_a_paused_relay():
     assert measure_step_during_pause(6, False, 0.5) <= MAX_HEDGED_SECONDS
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="NW845", run=False)
+def test_short_step_of_1000_tokens_avoids_a_paused_relay():
+    flags = {"experts": 12, "top_k": 1, "link_rate": "10Gbit", "data_threads": 1}
+    with (
+        hulmesh.LocalCluster(topology="mesh:4x3x1", **flags) as cluster,
+        cluster.connect([4], durable=False) as client,
+    ):
+        batch = make_batch(client.settings, 1000)
+        batch[1][:] = 7  # Rank 4 reaches it through machines 5 and 6.
+
+        def time_step():
+            start_time = time.monotonic()
+            client.exchange({4: batch})
+            return time.monotonic() - start_time
+
+        assert np.median([time_step() for _ in range(50)]) < MAX_HEDGED_SECONDS / 5
+        process_id = list_node_processes(cluster)[6]
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            assert max(time_step() for _ in range(10)) <= MAX_HEDGED_SECONDS
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+
+
 # It needs 200 processes for two minutes.
 @depends_on_speed
 def test_inquiries_of_200_machines_do_not_starve_a_slow_link(large_cluster_lock):
