@@ -54,7 +54,7 @@ Each wake-up cost its sender an interrupt, and the kernel moved the sleepers off
 | **No delay, and the new threshold** | 349, 370, 350 | | | |
 | No delay, no suspension, pinned, and 60 ms more polling | 363, 352, 341 | 22, 25, 26 | 0 | 23-31; 26-43 |
 
-At 10 Gbit/s the threshold alone gave 380, 402 and 343 ms against 383, 381 and 444. All runs of this table also had the first four changes of the next one.
+At 10 Gbit/s the threshold alone gave 380, 402 and 343 ms against 383, 381 and 444. All runs of this table also had the first four changes of the next one, which the product lacks.
 
 **Why 0.5.0 was slower than 4bc7132** at 10 Gbit/s is only partly known. Without syncs it was not, and its slow runs were those with suspended pollers. Both versions have the old threshold, so the likely trigger is that 0.5.0 writes a pass's results in bursts of 512 threads. That was not bisected.
 

@@ -15,3 +15,5 @@ The second pair had 13% fewer system calls and context switches in this version.
 
 Three more alternating pairs of 7 steps, on another host without AVX-512, did not show it either: medians of 3.50, 3.34 and 3.44 s against 3.60, 3.38 and 3.24, and equal CPU time.
 But the hypervisor withheld 50 to 181 CPU seconds in each run, so they do not refute it. Their profiles have no new large function. The next step is a profile on a host that shows the difference.
+
+`scripts/measure short` now has the case, as `10x10x10`, so each comparison of two builds repeats it.
