@@ -48,9 +48,13 @@ What remains is noise: a link of those steps has 16 to 60 records. Decode does s
 
 ## Real processes
 
-`bench` on 32 idle cores, alternating three times with version 0.5.0, before the estimate allowed for unequal ports:
+`bench --pipelined --expert-mode client` on 4x4x1 and 32 idle cores, alternating three times. The second column also has this version's other changes. Times are in ms.
 
-| Decode on 4x4x1, ms | 0.5.0 | Now |
+| Median pass; slowest pass | 0.5.0 | Now |
 |---|---|---|
-| Median pass | 294, 299, 305 | 316, 314, 312 |
-| Slowest pass | 1,462, 1,433, 1,440 | 480, 415, 403 |
+| Decode | 311, 313, 308; 1,509, 1,470, 1,449 | 291, 309, 300; 524, 377, 429 |
+| With a cut link in the third pass | 344, 341, 373; 1,436, 1,426, 1,430 | 370, 340, 357; 406, 422, 432 |
+| With the rebalancer | 706, 305, 305; 1,481, 1,435, 1,481 | 333, 311, 315; 505, 396, 405 |
+| `shifting` with 16 tokens on every machine | 381, 330, 360; 1,122, 1,118, 1,116 | 417, 307, 312; 1,202, 1,152, 1,161 |
+
+Decode's slowest pass is 1.2 to 1.8 times its median. The last row has not gained; its equal batches probably leave no margin, so that its layers still wait.

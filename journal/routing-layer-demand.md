@@ -34,6 +34,23 @@ The planner is `routing_study reference --topology torus:3x3x3 --compress --jobs
 
 One job is unchanged: 16 seeds of `random` have a mean ratio of 0.945 against 0.948, and the same time.
 
+## On idle cores
+
+Real processes on 32 cores, alternating three times with version 0.5.0. The second column also has this version's other changes.
+
+| Case | 0.5.0 | Now |
+|---|---|---|
+| A job for each of 27 ranks, later steps: ratio; seconds | 1.50-1.77; 0.52-0.62 | 0.87-0.90; 0.23-0.26 |
+| The same tokens in one job | 0.83-0.87; 0.23-0.25 | 0.83-0.87; 0.22-0.25 |
+| `reference`, steps 1 and 2, seconds | 0.90-0.95 | 0.90-0.96 |
+| `balanced`, steps 1 to 3, which are their layers' first: mean seconds of each run; mean ratio | 0.81, 0.76, 0.73; 2.63 | 0.89, 0.80, 0.72; 2.87 |
+| `--rebalance-slots 512`, steps 4 and 5, seconds | 0.87-0.92 | 0.86-1.03 |
+
+`balanced` is 5% slower on average. The likely cause is that its steps, which are far above the limit, no longer get time for feedback.
+
+`bench --workload random` ran 6 steps of 18 unused seeds (97011-97016, 97021-97026, 97031-97036) on 4x4x4 and 4x4x8. In 9 steps the limit was not achievable.
+**8 of the other 99 missed it,** all in the seeds 97011, 97015 and 97034 and in their even steps: 1.97, 1.20, 1.21; 1.64, 1.77, 1.26; 1.36, 1.21. Those were not traced.
+
 ## What failed
 
 | Attempt | Result |

@@ -17,7 +17,7 @@ Its backups alone give that ratio: all take the link to their holder, while the 
 A source cannot know that the others are idle. So without feedback it always [spreads](../routing-first-steps.md) the backups beyond 80% of its own load on the switch.
 In the planner, such a step had 1.61 before, and 1.00 and 0.80 with limits of 90% and 60%.
 That left the reported seed unchanged: its source took the step for a long one, and its trees shared one link too. With the fix of [NW866](NW866-single-job-on-prices-of-all.md), its steps have 0.40 to 0.90.
-The same run's other misses, on an overloaded host, are those of [NW11](NW11-late-prices.md).
+The same run's other misses were on an overloaded host and were not traced. On idle cores, [8 of 99 steps](../routing-layer-demand.md#on-idle-cores) miss.
 
 ## Cost
 
