@@ -107,6 +107,33 @@ def test_outage_of_a_whole_worker_marks_only_experts_that_fail_again():  # PL888
         wait_until(lambda: list_failing_layers(2, 2, 2, 0) == {2})
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="PL890", run=False)
+def test_intermittent_outage_of_a_worker_marks_no_expert():
+    is_broken = False
+
+    def run_expert(layer, expert, rows):
+        if is_broken:
+            raise RuntimeError("out of device memory")
+        return run_scaling_expert(layer, expert, rows)
+
+    with (
+        start_small_cluster("1x1x1", expert_mode="client", copies=1, layers=3) as cluster,
+        cluster.connect(expert_fn=run_expert) as client,
+    ):
+        for is_broken, layers in [
+            (True, (0, 1, 2) * 3),
+            (False, [0]),
+            (True, (0, 1, 2) * 2),
+            (False, [0]),
+        ]:
+            for layer in layers:
+                client.exchange(make_batches(client, 64), layer=layer, allow_refused=True)
+            wait_until(
+                lambda expected=is_broken: bool(cluster.get_status()["absent_workers"]) == expected
+            )
+        assert not cluster.get_status()["failing_replicas"]
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="PL881", run=False)
 def test_invalid_rows_of_a_client_block_no_later_drain(run_hulmesh):
     def run_expert(layer, expert, rows):

@@ -286,3 +286,18 @@ def test_node_survives_a_placement_that_does_not_fit_its_memory():
         with contextlib.suppress(hulmesh.Error):
             client.apply_placement([[*range(8191, -1, -1), -1]] * 256)
         assert is_running(process_id)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="JB900", run=False)
+def test_node_survives_the_tables_of_the_largest_batch():
+    with (
+        start_small_cluster("2x1x1", experts=32, top_k=32, data_threads=1) as cluster,
+        cluster.connect([1], timeout=15) as client,
+    ):
+        batch = make_batch(client.settings, 131072)
+        batch[1][16:] = -1
+        process_id = list_node_processes(cluster)[1]
+        limit_process_memory(process_id, 40)
+        with contextlib.suppress(hulmesh.Error):
+            client.exchange({1: batch})
+        assert is_running(process_id)

@@ -125,3 +125,32 @@ def test_drain_whose_loads_all_fail_keeps_the_placement(run_on_machine_3):
         failing_loads.update((rank, expert) for rank in range(3) for expert in range(8))
         run_on_machine_3("drain", cluster)
         assert list_expert_sets(worker) == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="OP889", run=False)
+def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hulmesh):
+    is_loading, may_fail = threading.Event(), threading.Event()
+
+    def load_experts(rank, experts):
+        if rank < 2 and {6, 7} & set(experts[0]):
+            is_loading.set()
+            may_fail.wait(10)
+            raise OSError("the checkpoint is unreadable")
+
+    # Only machine 2 has a free slot, so the drain of machines 3 and 4 needs two changes.
+    rows = [[0, 1, 2, 2, 3, 0, 4, 5, -1, 6, -1, -1, 7, -1, -1]]
+    flags = {"experts": 8, "top_k": 2, "layers": 1, "expert_mode": "client", "placement": rows}
+    options = {"expert_fn": run_scaling_expert, "load_fn": load_experts, "drop_fn": lambda *_: None}
+    with (
+        start_small_cluster("5x1x1", **flags) as cluster,
+        cluster.connect(expert_slot_count=3, **options) as worker,
+        ThreadPoolExecutor() as executor,
+    ):
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines")
+        first_drain = executor.submit(run_hulmesh, *command, "3,4", check=False)
+        wait_until(is_loading.is_set)
+        machine = next(each for each in (3, 4) if not list_expert_sets(worker)[each])
+        is_safe = run_hulmesh(*command, machine, check=False).returncode == 0
+        may_fail.set()
+        first_drain.result()
+        assert not (is_safe and list_expert_sets(worker)[machine])
