@@ -9,9 +9,9 @@ constexpr std::uint32_t kPriceUpdateNumbersPerRound = 1U << 16U;
 // A round says nothing about the pace of a layer that has over this many times its sources.
 constexpr int kMaxSourceRatio = 4;
 
-MachineSet ListSources(std::span<const LayerDemand::Part> parts) {
+MachineSet ListSources(std::span<const PricedDemand::Part> parts) {
   MachineSet sources;
-  for (const LayerDemand::Part& part : parts) sources.Insert(part.sample->source);
+  for (const PricedDemand::Part& part : parts) sources.Insert(part.sample->source);
   return sources;
 }
 
@@ -61,7 +61,7 @@ std::optional<LayerPrices> LayerPricer::EndRound(const StepController& controlle
   layer.has_short_steps = request.is_optional;
   const std::vector parts = layer.demand.ListParts(context_.graph->GetView().members);
   const auto active_count = std::ranges::count_if(
-      parts, [](const LayerDemand::Part& part) { return part.round_token_count > 0; });
+      parts, [](const PricedDemand::Part& part) { return part.round_token_count > 0; });
   layer.source_counts = {layer.source_counts[1], static_cast<std::uint16_t>(active_count)};
   last_update.concurrent_source_count = std::ranges::max(layer.source_counts);
   if (!is_result_valid || kMaxSourceRatio * active_count < std::ssize(parts)) {
@@ -142,10 +142,10 @@ void LayerPricer::CancelSolution(int layer) {
 }
 
 std::unique_ptr<LayerPricer::Solution> LayerPricer::MakeSolution(
-    int layer, std::span<const LayerDemand::Part> parts) const {
+    int layer, std::span<const PricedDemand::Part> parts) const {
   auto solution = std::make_unique<Solution>(context_, layer);
   solution->sources = ListSources(parts);
-  for (const LayerDemand::Part& part : parts) {
+  for (const PricedDemand::Part& part : parts) {
     const SourceSample& sample = *part.sample;
     const auto weight = static_cast<float>(part.token_count / sample.token_count);
     solution->demand.AddTokens(
@@ -155,10 +155,10 @@ std::unique_ptr<LayerPricer::Solution> LayerPricer::MakeSolution(
   return solution;
 }
 
-bool LayerPricer::IsRoundTypical(int layer, std::span<const LayerDemand::Part> parts,
+bool LayerPricer::IsRoundTypical(int layer, std::span<const PricedDemand::Part> parts,
                                  const LayerLevels& levels) const {
-  return LayerDemand::HasTypicalSources(parts) &&
-         (std::ranges::none_of(parts, &LayerDemand::Part::is_replaced) ||
+  return PricedDemand::HasTypicalSources(parts) &&
+         (std::ranges::none_of(parts, &PricedDemand::Part::is_replaced) ||
           MakeSolution(layer, parts)->demand.IsSimilarTo(levels.demand));
 }
 
@@ -168,7 +168,7 @@ void LayerPricer::BeginSolution(int layer, Time now) {
   std::unique_ptr<Solution> solution = MakeSolution(layer, parts);
   LayerLevels levels = layers_[layer].levels;
   // While the sources vary from round to round, a new solution would only fit their latest samples.
-  if (!LayerDemand::HasTypicalSources(parts))
+  if (!PricedDemand::HasTypicalSources(parts))
     levels.demand.sources = solution->demand.GetShares().sources;
   if (levels.AreLearnedFor(context_, solution->demand)) return;
   levels.ClearIfShifted(solution->demand);

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "routing/layer_demand.h"
+#include "routing/priced_demand.h"
 #include "routing/step_controller.h"
 
 namespace hulmesh {
@@ -43,7 +43,7 @@ class LayerPricer {
  private:
   struct Layer {
     LayerLevels levels;
-    LayerDemand demand;
+    PricedDemand demand;
     // Of the latest round with prices.
     std::set<RoutingStepId> steps;
     std::shared_ptr<const LinkGraph> round_graph;
@@ -68,9 +68,9 @@ class LayerPricer {
   void QueueLayer(int layer);
   void CancelSolution(int layer);
   [[nodiscard]] std::unique_ptr<Solution> MakeSolution(
-      int layer, std::span<const LayerDemand::Part> parts) const;
+      int layer, std::span<const PricedDemand::Part> parts) const;
   // True if the round that has learned `levels` had about the demand of `parts`.
-  [[nodiscard]] bool IsRoundTypical(int layer, std::span<const LayerDemand::Part> parts,
+  [[nodiscard]] bool IsRoundTypical(int layer, std::span<const PricedDemand::Part> parts,
                                     const LayerLevels& levels) const;
   // Sets `solution_`, unless the prices of `layer` already suit its demand.
   void BeginSolution(int layer, Time now);

@@ -10,7 +10,7 @@ namespace hulmesh {
 
 // The whole demand of one layer, as the root knows it: the latest sample of each source and model
 // that has had tokens in the layer's recent rounds, in whichever job.
-class LayerDemand {
+class PricedDemand {
  public:
   // One sample, and the tokens for which it stands in a typical step.
   struct Part {

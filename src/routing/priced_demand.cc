@@ -1,4 +1,4 @@
-#include "routing/layer_demand.h"
+#include "routing/priced_demand.h"
 
 #include <cmath>
 
@@ -17,11 +17,11 @@ constexpr double kMaxAtypicalShare = 0.1;
 
 }  // namespace
 
-void LayerDemand::BeginRound() {
+void PricedDemand::BeginRound() {
   for (auto& [key, source] : sources_) source.round_token_count = 0;
 }
 
-void LayerDemand::AddSamples(std::span<const SampleGroup> groups) {
+void PricedDemand::AddSamples(std::span<const SampleGroup> groups) {
   for (const SampleGroup& group : groups) {
     const auto avoided_hosts = std::make_shared<const MachineSet>(group.avoided_hosts.ToSet());
     for (const SourceSample& sample : group.samples) {
@@ -32,7 +32,7 @@ void LayerDemand::AddSamples(std::span<const SampleGroup> groups) {
   }
 }
 
-void LayerDemand::ReplaceSamples(std::span<const SampleGroup> groups) {
+void PricedDemand::ReplaceSamples(std::span<const SampleGroup> groups) {
   for (const SampleGroup& group : groups) {
     for (const SourceSample& sample : group.samples) {
       const auto found = sources_.find({group.model_hash, sample.source});
@@ -43,7 +43,7 @@ void LayerDemand::ReplaceSamples(std::span<const SampleGroup> groups) {
   }
 }
 
-void LayerDemand::ExpireIdleSources() {
+void PricedDemand::ExpireIdleSources() {
   for (auto& [key, source] : sources_)
     source.idle_round_count += source.round_token_count == 0 ? 1 : 0;
   std::erase_if(sources_, [](const auto& entry) {
@@ -51,7 +51,7 @@ void LayerDemand::ExpireIdleSources() {
   });
 }
 
-std::vector<LayerDemand::Part> LayerDemand::ListParts(const MachineSet& members) const {
+std::vector<PricedDemand::Part> PricedDemand::ListParts(const MachineSet& members) const {
   std::vector<Part> parts;
   std::vector<double> token_counts;
   for (const auto& [key, source] : sources_) {
@@ -68,7 +68,7 @@ std::vector<LayerDemand::Part> LayerDemand::ListParts(const MachineSet& members)
   return parts;
 }
 
-bool LayerDemand::HasTypicalSources(std::span<const Part> parts) {
+bool PricedDemand::HasTypicalSources(std::span<const Part> parts) {
   double token_count = 0;
   double round_token_count = 0;
   for (const Part& part : parts) {
