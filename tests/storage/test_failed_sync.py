@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from python_support import make_batch, start_small_cluster, wait_until
+from python_support import contains_row, make_batch, start_small_cluster, wait_until
 
 
 @contextlib.contextmanager
@@ -29,14 +29,6 @@ def mount_caching_file_system(root, mount_point):
         finally:
             subprocess.run(["fusermount3", "-uz", mount_point], check=False)
             server.kill()
-
-
-def contains_row(directory, row):
-    for path in directory.iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if row.tobytes() in path.read_bytes():
-                return True
-    return False
 
 
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")

@@ -82,7 +82,7 @@ def test_restarted_non_member_on_another_host_serves_a_result_and_its_repair(cre
     options = {name: f"z={index}{' etcd' * (index < 3)}" for index, name in enumerate("abcdefg")}
     hosts = create_hosts(torus="1x1x7", **options)
     hosts.start_all()
-    step, batches = hosts.run_step("e")
+    step, batches = hosts.run_step_with_holders("e", {3, 4}, {4, 5})
     signal_holders([hosts.directory / name for name in "def"], signal.SIGSTOP, signal.SIGKILL)
     wait_for_counts(hosts, lost_count=1)
     hosts.run("e", "fault", "restart", "--machine=4")

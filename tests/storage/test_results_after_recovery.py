@@ -18,8 +18,10 @@ def kill_survivor(hosts):
     os.kill(int((hosts.directory / "b/etcd/1/pid").read_text().split()[0]), signal.SIGKILL)
 
 
-def recover_from_survivor(hosts):
+def recover_from_survivor(hosts, first_stopped_hosts=""):
     time.sleep(3)  # The stores write their metadata within 2 s.
+    for name in first_stopped_hosts:
+        hosts.run(name, "down")
     hosts.stop_all()
     for name in "ac":
         shutil.rmtree(hosts.directory / name / "etcd")
@@ -41,8 +43,9 @@ def test_stopped_holders_of_a_missed_step_are_not_safe_to_stop(create_hosts, mis
     kill_survivor(hosts)
     run_in_parallel(lambda name: hosts.run(name, "up"), "de")
     wait_until(lambda: hosts.get_status().get("member_count") == 5)
-    stored = hosts.run_step("d")
-    recover_from_survivor(hosts)
+    stored = hosts.run_step_with_holders("d", {3, 4})
+    # In this order, both holders stay connected to each running machine, so no repair starts.
+    recover_from_survivor(hosts, first_stopped_hosts="abc")
     with hulmesh.connect(hosts.directory / "a") as client, pytest.raises(hulmesh.ResultUnreachable):
         client.fetch(stored[0], 3)
     hosts.assert_refused("a", "may have the last copy", "drain", "--host=d")

@@ -1,5 +1,6 @@
 """Clusters of several hosts on loopback addresses, with one state directory a host."""
 
+import itertools
 import json
 import re
 import socket
@@ -10,7 +11,13 @@ from http.client import HTTPSConnection
 
 import hulmesh
 from loopback_networks import reserve_loopback_network
-from python_support import assert_results_equal, make_batches, wait_until
+from python_support import (
+    assert_results_equal,
+    compute_expected,
+    contains_row,
+    make_batches,
+    wait_until,
+)
 
 MIN_RECOVERED_STEP = 10**12
 
@@ -71,13 +78,36 @@ class Hosts:
         with ThreadPoolExecutor() as executor:
             return list(executor.map(rotate_host, names))
 
-    def run_step(self, name="a"):
+    def run_step(self, name="a", seed=0):
         ranks = [int(path.name) for path in (self.directory / name / "machines").iterdir()]
         with hulmesh.connect(self.directory / name, ranks) as client:
-            batches = make_batches(client, 5)
+            batches = make_batches(client, 5, seed)
             result = client.exchange(batches)
         assert_results_equal(result, batches)
         return result.step, batches
+
+    def run_step_with_holders(self, name, *expected_holder_sets):
+        """Returns a step of a host with one rank, whose holders are one of `expected_holder_sets`.
+
+        A hedged backup can select any member, so this releases and repeats a step whose result is
+        in the logs of other machines. Each attempt has its own seed, and thus its own rows.
+        """
+        seeds = itertools.count()
+
+        def try_step():
+            step, batches = self.run_step(name, next(seeds))
+            [batch] = batches.values()
+            row = compute_expected(batch)[0]
+            directories = self.directory.glob("*/machines/*/data")
+            holders = {int(path.parent.name) for path in directories if contains_row(path, row)}
+            if holders in expected_holder_sets:
+                return step, batches
+            with hulmesh.connect(self.directory / name) as client:
+                client.release(step)
+            print(f"released {step=}: {holders=} is not in {expected_holder_sets=}")
+            return None
+
+        return wait_until(try_step)
 
     def assert_stored(self, step, batches):
         with hulmesh.connect(self.directory / "a") as client:

@@ -1,5 +1,6 @@
 """Inputs, experts and expected results for the tests of the Python package."""
 
+import contextlib
 import subprocess
 import sys
 import time
@@ -110,6 +111,14 @@ def assert_results_equal(result, batches, layer=0, expert_fn=reference.run_built
         np.testing.assert_array_equal(
             result[rank].output, compute_expected(batch, layer, expert_fn)
         )
+
+
+def contains_row(directory, row):
+    for path in directory.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if row.tobytes() in path.read_bytes():
+                return True
+    return False
 
 
 def list_hosted_experts(client, machine):
