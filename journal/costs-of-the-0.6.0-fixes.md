@@ -1,6 +1,6 @@
 # What the fixes of version 0.6.0 cost
 
-No step time of the cases below is higher than that of 0.5.0 (cd30542c) beyond the noise. The noise was about 15% in the second series and often 30% or more in the first, so a smaller cost would not show.
+The [latest series](#after-the-work-on-routing-and-speed) has the present figures. In the earlier ones, no step time is higher than that of 0.5.0 (cd30542c) beyond the noise. The noise was about 15% in the second series and often 30% or more in the first, so a smaller cost would not show.
 The highest load ratio of large steps on 2x2x2 with unlimited links rose in all six pairs, by 1-18%; the cause was not traced. Two [cases outside these series](#slower-cases-outside-these-series) are much slower.
 
 ## Speed
@@ -81,6 +81,34 @@ Both were seen in tests on a heavily loaded host, and were [fixed later](send-wi
 
 - A `dispatch` of 4,096 tokens of hidden size 7168 from one rank, on 3x3x3 with `--link-latency 25ms` and unlimited links, took 2.5 s instead of 0.6-0.7 s, in two steps of each version. Two-call steps had a fixed [send window](memory-bounds.md).
 - A step with a copy of 70 MiB on a link of 50 Mbit/s, [beside another job's small steps](bugs/ST565-large-backup-blocks-small-job.md), took 11.1 s instead of 7.2 s.
+
+## After the work on routing and speed
+
+cd30542c and 48d84430 ran alternately, three times each, on 32 idle EPYC vCPUs. Each case is `hulmesh bench --optimize 0 --seed 211` on real processes, with every token verified. Cells are the three runs in order, in ms.
+Passes add `--pipelined --expert-mode client`. The hypervisor withheld 5 to 12 CPU seconds from each run of 0.5.0, and 2 to 3 from the others.
+
+| Case | p50: 0.5.0 | Now | Slowest: 0.5.0 | Now |
+|---|---|---|---|---|
+| A pass of 8 layers, 512 machines, 4 tokens | 624, 597, 527 | 432, 430, 389 | 738, 625, 589 | **694, 1088, 704** |
+| The same at 10 Gbit/s | 416, 381, 415 | 412, 429, 393 | 510, 556, 625 | 480, 621, 475 |
+| [Uneven passes](routing-first-steps.md) of 48 layers on 4x4x1 | 317, 307, 305 | 314, 327, 320 | 1450, 1520, 1448 | 528, 420, 387 |
+| A [recorded trace](padding.md) there, 4 tokens | 110, 113, 106 | 106, 108, 106 | 151, 142, 133 | **184, 181, 190** |
+| The same in 128 rows | 294, 301, 303 | 117, 111, 117 | 320, 317, 357 | 133, 159, 149 |
+| 58 layers on 2x2x2, 1 token, 50 passes | 40, 40, 41 | 38, 37, 38 | 57, 54, 60 | **54, 78, 83** |
+| 58 layers on 4x2x2, 4 tokens, 20 passes | 130, 123, 136 | 122, 120, 120 | 169, 154, 168 | **198, 215, 195** |
+| `reference`, 6 steps | 940, 902, 963 | 902, 934, 921 | 1082, 1049, 1087 | 1035, 1044, 1068 |
+| `balanced`, 5 steps | 743, 742, 771 | 749, 809, 729 | 938, 875, 838 | 859, 871, 853 |
+| `--rebalance-slots 512`, from step 8 of 12 | 784, 758, 782 | 764, 761, 798 | | |
+| *Fast*, 8 steps | 346, 408, 379 | 381, 384, 420 | 464, 441, 453 | 448, 420, 460 |
+| *Ring*, 10 steps | 185, 200, 203 | 201, 183, 214 | 257, 260, 238 | 264, 255, 244 |
+
+**The slowest pass of four small cases is 10% to 45% longer, by the medians.** The runs did not record which pass that was, and it is not traced. One guess is the root, which now solves the unpriced layers in a quarter of its time during a job's first seconds.
+
+The highest load ratio is unchanged in `reference` (0.93-0.94). It rose from 1.45-1.47 to 1.65-1.70 in the uneven passes, and from 1.44-1.58 to 1.60-1.69 in *Fast*; these runs did not check whether 1.2 is achievable there.
+
+On 1,000 processes, the first of three steps has a ratio of 1.08 to 1.42, against 1.03 to 1.77 in 83f5a19d, and the others 0.89. I had suspected the shared prices or the new batching rule, but builds without either vary as much ([NW321](bugs/NW321-thousand-processes-are-slower.md)).
+
+With 16 nodes on one CPU, the [longer threshold of a slow yield](time-small-steps.md#two-causes) shortens small steps by 30%, but beside two or three busy programs it makes them 1.4 to 1.8 times as long. That was measured on a loaded host.
 
 ## Availability, formats and protocols
 

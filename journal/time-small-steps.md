@@ -81,7 +81,7 @@ These ran before the new threshold, when one setting varied from 370 to 690 ms, 
 - **A write has 3 records.** Each hop needs a turn, so fewer rounds would need shallower trees, which have more hops.
 - **The last sync and the commit take 55-60 ms,** because 512 machines and etcd share a disk.
 
-So the targets of 310 and 195 ms are missed. The second is below the layers' work alone.
+So the targets of 310 and 195 ms are missed; the [final runs](costs-of-the-0.6.0-fixes.md#after-the-work-on-routing-and-speed) have 389-432 and 393-429. The second is below the layers' work alone.
 
 ## Separate hosts
 
