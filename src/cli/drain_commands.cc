@@ -41,6 +41,45 @@ class Drainer {
     WaitForLateWorkers();
     CheckRemainingMachines();
     const MachineSet newly_drained = machines_ - status_.drained;
+    // Until the machines are stoppable, an overlapping command that fails can revert their drain.
+    do {
+      MoveExperts(newly_drained);
+    } while (!TryMarkStoppable());
+    try {
+      WaitUntilSafeToStop();
+      if (host_index_) {
+        PrepareEtcdStop(*host_index_);
+        WaitUntilSafeToStop();  // The status may be seconds old by now.
+      }
+    } catch (const Error& error) {
+      ThrowUnfinishedDrain(error);
+    }
+    for (const JobStatus& job : status_.jobs) {
+      if (const MachineSet ranks = (job.world - job.lost_ranks) & machines_; !ranks.IsEmpty()) {
+        fmt::print("Job {} will lose its ranks {}.\n", job.job, ranks.ToString());
+      }
+    }
+    fmt::print("Machines {} are drained, and safe to stop.\n", machines_.ToString());
+  }
+
+  void Undrain() {
+    if (!options_.keeps_placement && !(machines_ & status_.drained).IsEmpty()) {
+      RestorePlacement();
+    } else {
+      requests_.SetStoppable(machines_, false, limits_);
+    }
+    requests_.SetDrained(machines_, false, limits_);
+    const MachineSet drained = machines_ & requests_.GetStatus(limits_).stoppable_machines;
+    Require<Error>(drained.IsEmpty(), "another command has drained machines {} meanwhile",
+                   drained.ToString());
+    fmt::print("Machines {} are in service.\n", machines_.ToString());
+  }
+
+ private:
+  static constexpr Timeout kStatusTimeout{10};
+
+  // Drains the machines and empties them. After a failure, `newly_drained` return to service.
+  void MoveExperts(const MachineSet& newly_drained) {
     requests_.SetDrained(machines_, true, limits_);
     bool is_stop_possible = false;
     try {
@@ -63,57 +102,53 @@ class Drainer {
         ThrowUnfinishedDrain(error);
       }
       const internal::RequestLimits limits{internal::MakeDeadline(kStatusTimeout)};
-      // Another command may have moved the experts, and already reported the machines as safe.
+      // Another command may have moved the experts.
       if (!is_stop_possible ||
           !(ListHosts(requests_.GetPlacement(limits).rows) & machines_).IsEmpty()) {
         requests_.SetDrained(newly_drained, false, limits);
-        throw Error(fmt::format("{}{}: {}", DescribeRevertedDrain(newly_drained),
+        const MachineSet undrained = newly_drained - requests_.GetStatus(limits).stoppable_machines;
+        throw Error(fmt::format("{}{}: {}", DescribeRevertedDrain(undrained),
                                 is_stop_possible ? ", because their experts cannot move" : "",
                                 error.what()));
       }
     }
+  }
+
+  [[nodiscard]] bool TryMarkStoppable() {
     try {
-      WaitUntilSafeToStop();
-      if (host_index_) {
-        PrepareEtcdStop(*host_index_);
-        WaitUntilSafeToStop();  // The status may be seconds old by now.
-      }
+      requests_.SetStoppable(machines_, true, limits_);
+      status_ = requests_.GetStatus(limits_);
     } catch (const Error& error) {
       ThrowUnfinishedDrain(error);
     }
-    for (const JobStatus& job : status_.jobs) {
-      if (const MachineSet ranks = (job.world - job.lost_ranks) & machines_; !ranks.IsEmpty()) {
-        fmt::print("Job {} will lose its ranks {}.\n", job.job, ranks.ToString());
-      }
-    }
-    fmt::print("Machines {} are drained, and safe to stop.\n", machines_.ToString());
+    return machines_.IsSubsetOf(status_.stoppable_machines);
   }
 
-  void Undrain() {
-    if (!options_.keeps_placement && !(machines_ & status_.drained).IsEmpty()) {
-      const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
-      const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
-      WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
-                [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
-      WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
-                [&] { return !NeedsLostRank(rows, hosts); });
-      try {
-        InstallPlacement(
-            requests_, snapshot_.config, limits_,
-            [&](PlacementState& state) { return ComputeRestoredRows(rows, state); }, machines_);
-      } catch (const PlacementNotRestored& error) {
-        throw Error(
-            fmt::format("machines {} stay drained, but have experts again, and are not safe to "
-                        "stop; repeat the command: {}",
-                        hosts.ToString(), error.what()));
-      }
+  void RestorePlacement() {
+    const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
+    const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
+    WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
+              [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
+    WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
+              [&] { return !NeedsLostRank(rows, hosts); });
+    requests_.SetStoppable(machines_, false, limits_);
+    try {
+      InstallPlacement(
+          requests_, snapshot_.config, limits_,
+          [&](PlacementState& state) { return ComputeRestoredRows(rows, state); }, machines_);
+    } catch (const PlacementNotRestored& error) {
+      throw Error(
+          fmt::format("machines {} stay drained, but have experts again, and are not safe to "
+                      "stop; repeat the command: {}",
+                      hosts.ToString(), error.what()));
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error&) {
+      requests_.SetStoppable(machines_ & status_.stoppable_machines, true,
+                             {internal::MakeDeadline(kStatusTimeout)});
+      throw;
     }
-    requests_.SetDrained(machines_, false, limits_);
-    fmt::print("Machines {} are in service.\n", machines_.ToString());
   }
-
- private:
-  static constexpr Timeout kStatusTimeout{10};
 
   void SelectMachines() {
     const ClusterConfig& config = snapshot_.config;
@@ -241,7 +276,7 @@ class Drainer {
 
   [[nodiscard]] bool IsSafeToStop() const {
     const std::optional<ResultCounts>& counts = status_.result_counts;
-    return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
+    return machines_.IsSubsetOf(status_.stoppable_machines) && !machines_.Contains(status_.root) &&
            (machines_ & status_.required_hosts).IsEmpty() && status_.suspected.IsEmpty() &&
            counts && counts->repair_count == 0 && status_.sole_holders;
   }

@@ -66,7 +66,7 @@ class PlacementNotRestored : public Error {
 // Client::ApplyPlacement does. A failure reverts the earlier changes, unless another requester has
 // changed the placement since; it throws PlacementNotRestored if that fails too, or would give
 // an expert to a drained machine, which may be stopping. A drain or an undrain passes its own
-// machines as `drain_machines`, which are exempt from that, since it reports their state.
+// machines as `drain_machines`, which are exempt from that unless they are stoppable.
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,

@@ -134,6 +134,9 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case DrainRequest::kType:
       RequireOwner(connection);
       return ForwardToRoot<DrainRequest>(connection, body);
+    case StoppableRequest::kType:
+      RequireOwner(connection);
+      return ForwardToRoot<StoppableRequest>(connection, body);
     case SettingsRequest::kType:
       RequireOwner(connection);
       return ForwardToRoot<SettingsRequest>(connection, body);

@@ -55,6 +55,7 @@ enum class ClientMessageType : std::uint8_t {
   kSettingsRequest,
   kModelState,
   kExpertState,
+  kStoppableRequest,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -616,12 +617,22 @@ inline constexpr const char* kOutdatedBasisError =
     "the placement or the drained machines have changed since this placement was computed";
 
 // Takes machines out of service, or back. Answered with a RequestReply once an epoch records that.
+// Stoppable machines stay drained.
 struct DrainRequest {
   static constexpr auto kType = ClientMessageType::kDrainRequest;
-  std::uint64_t request_id = 0;
+  std::uint64_t request_id = 0;  // Random, so that the root recognizes a repeated request.
   MachineSet machines;
   bool is_drained = false;
   HULMESH_FIELDS(request_id, machines, is_drained)
+};
+
+// Answered with a RequestReply once the log has its StoppableChanged entry.
+struct StoppableRequest {
+  static constexpr auto kType = ClientMessageType::kStoppableRequest;
+  std::uint64_t request_id = 0;  // Random, so that the root recognizes a repeated request.
+  MachineSet machines;
+  bool is_stoppable = false;
+  HULMESH_FIELDS(request_id, machines, is_stoppable)
 };
 
 // Answered with a RequestReply once the log has the changes, or has their refusal.

@@ -197,6 +197,7 @@ struct ClusterStatus {
   bool is_loading_placement = false;
   // The machines with experts in the current, the prepared or the retiring placement.
   MachineSet required_hosts;
+  MachineSet stoppable_machines;  // As in PlacementTable.
   ClusterId cluster_id = 0;
   // Since the latest read for which etcd had a quorum. Each query makes the root repeat the read.
   // Empty unless the status is from a root that has not resigned.
@@ -224,11 +225,12 @@ struct ClusterStatus {
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_machines, slow_disks, unresponsive_machines, jobs, failed_step_count,
                  token_count, refused_token_count, step_times, recent_steps, links, expert_counts,
-                 layers, placement_changes, is_loading_placement, required_hosts, cluster_id,
-                 etcd_answer_age_seconds, model_groups, failing_hosts, full_disks, stalled_disks,
-                 has_capacity_failure, skipped_step_count, sole_holders, placement_wait,
-                 non_durable_steps, absent_machines, setting_overrides, load_step_count,
-                 attached_workers, awaited_workers, failing_replicas)
+                 layers, placement_changes, is_loading_placement, required_hosts,
+                 stoppable_machines, cluster_id, etcd_answer_age_seconds, model_groups,
+                 failing_hosts, full_disks, stalled_disks, has_capacity_failure, skipped_step_count,
+                 sole_holders, placement_wait, non_durable_steps, absent_machines,
+                 setting_overrides, load_step_count, attached_workers, awaited_workers,
+                 failing_replicas)
 };
 
 }  // namespace hulmesh

@@ -62,6 +62,13 @@ struct PlacementRetired {
   HULMESH_FIELDS()
 };
 
+// Adds to PlacementTable::stoppable_machines those of `machines` that qualify, or removes them.
+struct StoppableChanged {
+  MachineSet machines;
+  bool is_stoppable = false;
+  HULMESH_FIELDS(machines, is_stoppable)
+};
+
 // All members have stored what the outcomes before the previous such entry mean for their copies.
 // The outcomes of earlier steps than `expired_step_count` are deleted, unless they are pinned.
 struct RetentionAdvanced {

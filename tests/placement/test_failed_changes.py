@@ -127,8 +127,7 @@ def test_drain_whose_loads_all_fail_keeps_the_placement(run_on_machine_3):
         assert list_expert_sets(worker) == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="OP889", run=False)
-def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hulmesh):
+def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hulmesh):  # OP889
     is_loading, may_fail = threading.Event(), threading.Event()
 
     def load_experts(rank, experts):
@@ -154,3 +153,4 @@ def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hul
         may_fail.set()
         first_drain.result()
         assert not (is_safe and list_expert_sets(worker)[machine])
+        assert not is_safe or machine in cluster.get_status()["drained_machines"]

@@ -132,7 +132,13 @@ PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits
 
 void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
                                  const RequestLimits& limits) {
-  SendRequest<RequestReply>(DrainRequest{.machines = machines, .is_drained = is_drained},
+  SendRequest<RequestReply>(DrainRequest{GenerateId(), machines, is_drained},
+                            "the drained machines", kNodeTimeout, limits);
+}
+
+void ClusterRequests::SetStoppable(const MachineSet& machines, bool is_stoppable,
+                                   const RequestLimits& limits) {
+  SendRequest<RequestReply>(StoppableRequest{GenerateId(), machines, is_stoppable},
                             "the drained machines", kNodeTimeout, limits);
 }
 

@@ -30,6 +30,7 @@ class ClusterRequests {
   // Asks a node that has just confirmed its state through the log.
   [[nodiscard]] PlacementRows GetConfirmedPlacement(const RequestLimits& limits);
   void SetDrained(const MachineSet& machines, bool is_drained, const RequestLimits& limits);
+  void SetStoppable(const MachineSet& machines, bool is_stoppable, const RequestLimits& limits);
   void ChangeSettings(const SettingOverrides& changes, const RequestLimits& limits);
   [[nodiscard]] DemandStatistics GetDemand(int layer, const RequestLimits& limits);
   // Returns false if `basis` is outdated. Throws as Client::ApplyPlacement does.

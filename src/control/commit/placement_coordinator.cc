@@ -43,25 +43,25 @@ void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacement
 }
 
 void PlacementCoordinator::AddConfirmation(const Requester& requester, std::uint64_t request_id,
-                                           std::uint64_t unique_id, EntryProposer propose_entries) {
-  requests_.push_back({requester, {.request_id = unique_id}, request_id});
-  const auto has_id = [&](const auto& entry) { return entry.first == unique_id; };
-  if (registry_.placements.FindResult(unique_id) == nullptr &&
+                                           EntryProposer propose_entries) {
+  requests_.push_back({requester, {.request_id = request_id}});
+  const auto has_id = [&](const auto& entry) { return entry.first == request_id; };
+  if (registry_.placements.FindResult(request_id) == nullptr &&
       std::ranges::none_of(unproposed_confirmations_, has_id)) {
-    unproposed_confirmations_.emplace_back(unique_id, std::move(propose_entries));
+    unproposed_confirmations_.emplace_back(request_id, std::move(propose_entries));
   }
 }
 
 void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now,
                                          std::vector<LogEntry>& entries) {
-  for (const auto& [unique_id, propose_entries] : std::exchange(unproposed_confirmations_, {})) {
+  for (const auto& [request_id, propose_entries] : std::exchange(unproposed_confirmations_, {})) {
     // A repetition may have arrived while the first attempt's transaction was in flight.
-    if (registry_.placements.FindResult(unique_id) != nullptr) continue;
+    if (registry_.placements.FindResult(request_id) != nullptr) continue;
     try {
       if (propose_entries) propose_entries(entries);
-      entries.emplace_back(PlacementAbandoned{unique_id});
+      entries.emplace_back(PlacementAbandoned{request_id});
     } catch (const InvalidArgument& error) {
-      entries.emplace_back(PlacementAbandoned{unique_id, error.what()});
+      entries.emplace_back(PlacementAbandoned{request_id, error.what()});
     }
   }
   const PlacementTable& table = registry_.placements;
@@ -309,7 +309,8 @@ std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
   std::erase_if(requests_, [&](const Request& request) {
     const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
     if (result == nullptr || (result->error.empty() && is_switching)) return false;
-    replies.push_back({request.requester, {request.reply_id, result->error, request.failed_hosts}});
+    replies.push_back(
+        {request.requester, {result->request_id, result->error, request.failed_hosts}});
     return true;
   });
   return replies;

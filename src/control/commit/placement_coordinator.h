@@ -38,9 +38,9 @@ class PlacementCoordinator {
 
   void AddRequest(const Requester& requester, ApplyPlacementRequest request, Time now);
   // Takes a request of another kind, and answers it like one for the current placement:
-  // once the log has `unique_id`. An evicted root, whose state is outdated, cannot record that.
+  // once the log has `request_id`. An evicted root, whose state is outdated, cannot record that.
   void AddConfirmation(const Requester& requester, std::uint64_t request_id,
-                       std::uint64_t unique_id, EntryProposer propose_entries = {});
+                       EntryProposer propose_entries = {});
   [[nodiscard]] bool HasUnproposedConfirmations() const {
     return !unproposed_confirmations_.empty();
   }
@@ -65,7 +65,6 @@ class PlacementCoordinator {
   struct Request {
     Requester requester;
     ApplyPlacementRequest message;
-    std::uint64_t reply_id = message.request_id;
     MachineSet failed_hosts;
   };
 
@@ -96,7 +95,7 @@ class PlacementCoordinator {
   const Registry& registry_;
   std::list<Request> requests_;
   Time lost_host_time_ = kNever;  // Since when FinishPreparation has waited.
-  // With their unique ids. A later change of the settings must follow an earlier one.
+  // With their request ids. A later change of the settings must follow an earlier one.
   std::vector<std::pair<std::uint64_t, EntryProposer>> unproposed_confirmations_;
   std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
 };

@@ -176,10 +176,16 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   if (!message) throw CorruptData("request for the root is truncated");
   if (message->type == DrainRequest::kType) {
     HandleDrainRequest(requester, Decode<DrainRequest>(message->body));
+  } else if (message->type == StoppableRequest::kType) {
+    const auto change = Decode<StoppableRequest>(message->body);
+    placement_coordinator_.AddConfirmation(
+        requester, change.request_id, [change](std::vector<LogEntry>& entries) {
+          entries.emplace_back(StoppableChanged{change.machines, change.is_stoppable});
+        });
   } else if (message->type == SettingsRequest::kType) {
     auto settings = Decode<SettingsRequest>(message->body);
     placement_coordinator_.AddConfirmation(
-        requester, settings.request_id, settings.request_id,
+        requester, settings.request_id,
         std::bind_front(ProposeSettings, std::cref(state_.initial_config),
                         std::cref(state_.registry), std::move(settings.changes)));
   } else {
@@ -192,12 +198,12 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
 // the log has its id, it changes nothing again, although an opposing request may have followed.
 void ControlPlane::HandleDrainRequest(const Requester& requester, DrainRequest request) {
   request.machines = request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
-  const std::uint64_t unique_id = MixBits(
-      MixBits(state_.record.machines.at(requester.machine).incarnation) + requester.request_id);
-  if (state_.registry.placements.FindResult(unique_id) != nullptr ||
+  const PlacementTable& table = state_.registry.placements;
+  if (!request.is_drained) request.machines = request.machines - table.stoppable_machines;
+  if (table.FindResult(request.request_id) != nullptr ||
       (request.machines & state_.record.drained) ==
           (request.is_drained ? request.machines : MachineSet())) {
-    placement_coordinator_.AddConfirmation(requester, request.request_id, unique_id);
+    placement_coordinator_.AddConfirmation(requester, request.request_id);
   } else {
     drain_changes_.push_back(std::move(request));
   }

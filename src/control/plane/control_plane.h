@@ -43,8 +43,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipEnvironment {
   void RequestStatus(ConnectionId connection, const StatusRequest& request) {
     status_.AddRequest(connection, request, now_);
   }
-  // Takes an encoded ApplyPlacementRequest, DrainRequest or SettingsRequest, and answers it with
-  // SendToClient.
+  // Takes an encoded ApplyPlacementRequest, DrainRequest, StoppableRequest or SettingsRequest, and
+  // answers it with SendToClient.
   void ForwardToRoot(ConnectionId connection, Bytes client_message) {
     forwarder_.AddRequest(connection, std::move(client_message));
   }

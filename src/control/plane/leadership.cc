@@ -337,7 +337,7 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
                      writer_->GetClusterId(),
                      follower_.GetReplica().GetCursor(),
                      state_.link_states.MakeMemberRecords(SelectMembers(component)),
-                     drained_};
+                     drained_ | state_.registry.placements.stoppable_machines};
   own_epoch_ = record.epoch;
   scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
   ProposeEntries({record}, {DescribeEpoch(state_, record)});

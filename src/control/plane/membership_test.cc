@@ -113,7 +113,8 @@ TEST_F(MembershipTest, RestartedSideWithoutAQuorumEvictsNoSmallerOne) {
 
 TEST_F(MembershipTest, SidesDoNotAlternateIfTheLargerOneIsMostlyDrained) {
   const MachineSet drained(std::array<MachineId, 3>{4, 5, 6});
-  machines[0]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  machines[0]->control.ForwardToRoot(1,
+                                     EncodeClientMessage(DrainRequest{++last_id, drained, true}));
   RunFor(5s);
   CutLink(MakeLinkId(2, 0));
   RunFor(20s);
@@ -145,8 +146,8 @@ TEST(DrainedMachinesTest, RestartedMajorityTakesOverOnlyFromDeadMembers) {
   cluster.StartAllMachines();
   ASSERT_TRUE(cluster.RunUntilSettled());
   const MachineSet drained({{2, 3, 4, 5, 6, 7, 8}});
-  cluster.machines[0]->control.ForwardToRoot(1,
-                                             EncodeClientMessage(DrainRequest{1, drained, true}));
+  cluster.machines[0]->control.ForwardToRoot(
+      1, EncodeClientMessage(DrainRequest{++cluster.last_id, drained, true}));
   for (const MachineId id : {5, 4, 6, 3, 7, 2, 8}) {
     cluster.RunFor(5s);
     cluster.StopMachine(id);
@@ -252,7 +253,8 @@ TEST_F(MembershipTest, StatusOfNewRootHasEarlierStepsAndLatestLoads) {
 
 TEST_F(MembershipTest, DrainedRootHandsOverAndStaysDrainedAfterRestart) {
   const MachineSet drained(std::array<MachineId, 2>{0, 1});
-  machines[4]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  machines[4]->control.ForwardToRoot(1,
+                                     EncodeClientMessage(DrainRequest{++last_id, drained, true}));
   RunSteps(100);
   EXPECT_EQ(machines[4]->replies.size(), 1);
   EXPECT_EQ(machines[4]->state.record.root, 2);
@@ -288,7 +290,7 @@ TEST_F(MembershipTest, AnswersDrainRequestsThatArriveDuringAnEpochChange) {
     for (const MachineId requester : {4, 0}) {
       const MachineSet drained(std::array{static_cast<MachineId>(requester + 1)});
       machines[requester]->control.ForwardToRoot(
-          1, EncodeClientMessage(DrainRequest{1, drained, tick_count % 2 == 0}));
+          1, EncodeClientMessage(DrainRequest{++last_id, drained, tick_count % 2 == 0}));
       RunFor(tick_count * kTick);
     }
     RunFor(std::chrono::seconds(1));
@@ -302,8 +304,8 @@ TEST_F(MembershipTest, DrainRequestThatChangesNothingCostsNoEpoch) {
   const MachineSet drained(std::array<MachineId, 1>{5});
   const Epoch first_epoch = machines[4]->state.record.epoch;
   for (const bool is_drained : {false, true, true}) {
-    machines[4]->control.ForwardToRoot(1,
-                                       EncodeClientMessage(DrainRequest{1, drained, is_drained}));
+    machines[4]->control.ForwardToRoot(
+        1, EncodeClientMessage(DrainRequest{++last_id, drained, is_drained}));
     RunFor(std::chrono::seconds(1));
   }
   EXPECT_EQ(machines[4]->replies.size(), 3);
@@ -315,10 +317,10 @@ TEST_F(MembershipTest, AnswersOpposingDrainRequestsInFewEpochs) {
   for (const auto& [drainer, undrainer] : {std::pair{0, 4}, {4, 0}, {1, 2}, {4, 4}, {0, 0}}) {
     for (const auto& machine : machines) machine->replies.clear();
     const Epoch first_epoch = machines[4]->state.record.epoch;
-    machines[drainer]->control.ForwardToRoot(1,
-                                             EncodeClientMessage(DrainRequest{1, drained, true}));
+    machines[drainer]->control.ForwardToRoot(
+        1, EncodeClientMessage(DrainRequest{++last_id, drained, true}));
     machines[undrainer]->control.ForwardToRoot(
-        1, EncodeClientMessage(DrainRequest{2, drained, false}));
+        1, EncodeClientMessage(DrainRequest{++last_id, drained, false}));
     RunFor(std::chrono::seconds(1));
     EXPECT_EQ(machines[drainer]->replies.size(), drainer == undrainer ? 2 : 1);
     EXPECT_FALSE(machines[undrainer]->replies.empty());
@@ -330,11 +332,13 @@ TEST_F(MembershipTest, EvictedRootDoesNotConfirmUndrainFromItsOldEpoch) {
   const MachineSet drained(std::array<MachineId, 1>{5});
   CloseLinkEnd(config.topology.GetReverseLink(MakeLinkId(0, 0)));
   std::unique_ptr<Machine> paused_root = std::move(machines[0]);
-  machines[4]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  machines[4]->control.ForwardToRoot(1,
+                                     EncodeClientMessage(DrainRequest{++last_id, drained, true}));
   RunFor(std::chrono::seconds(3));
   ASSERT_EQ(machines[4]->state.record.drained, drained);
   machines[0] = std::move(paused_root);
-  machines[0]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, false}));
+  machines[0]->control.ForwardToRoot(1,
+                                     EncodeClientMessage(DrainRequest{++last_id, drained, false}));
   RunFor(std::chrono::seconds(1));
   EXPECT_TRUE(machines[0]->replies.empty());
 }

@@ -48,6 +48,14 @@ class PlacementChangeTest : public testing::Test, public TestCluster {
     const std::vector<Bytes> taken = std::exchange(replies, {});
     return Decode<RequestReply>(ByteView(taken.front()).subspan(5)).error;
   }
+  // Sends a DrainRequest or a StoppableRequest for machine 3, and waits for its reply.
+  template <typename Request>
+  void SetFlag(bool value) {
+    machines[kRequester]->control.ForwardToRoot(
+        1, EncodeClientMessage(Request{++last_id, machine_3_, value}));
+    EXPECT_EQ(WaitForReply(), "");
+    RunFor(100ms);
+  }
   [[nodiscard]] const PlacementTable& GetTable(MachineId machine = 3) const {
     return machines[machine]->state.registry.placements;
   }
@@ -57,7 +65,49 @@ class PlacementChangeTest : public testing::Test, public TestCluster {
   }
 
   const PlacementRows reversed_rows_{{3, 2, 1, 0}};
+  const PlacementRows drained_rows_{{0, 3, 1, -1, 2, -1, -1, -1}};
+  const MachineSet machine_3_ = MachineSet({{3}});
 };
+
+TEST_F(PlacementChangeTest, StoppableMachineStaysDrainedAndGetsNoComputedPlacement) {  // OP889
+  SetFlag<DrainRequest>(true);
+  SendRequest(drained_rows_);
+  ASSERT_EQ(WaitForReply(), "");
+  SetFlag<StoppableRequest>(true);
+  SendComputedRequest(reversed_rows_, {1, machine_3_});
+  EXPECT_THAT(WaitForReply(), HasSubstr("machines [3] are drained"));
+  SetFlag<DrainRequest>(false);
+  EXPECT_EQ(GetTable().drained_machines, machine_3_);
+
+  SetFlag<StoppableRequest>(false);
+  SendComputedRequest(reversed_rows_, {1, machine_3_});
+  EXPECT_EQ(WaitForReply(), "");
+  SetFlag<DrainRequest>(false);
+  EXPECT_TRUE(GetTable().drained_machines.IsEmpty());
+}
+
+TEST_F(PlacementChangeTest, MachineIsStoppableOnlyIfItIsDrainedAndGetsNoExpert) {
+  SendRequest(drained_rows_);
+  ASSERT_EQ(WaitForReply(), "");
+  SetFlag<StoppableRequest>(true);
+  EXPECT_TRUE(GetTable().stoppable_machines.IsEmpty());
+  SetFlag<DrainRequest>(true);
+  machines[3]->facts.are_experts_loaded = false;
+  SendComputedRequest(reversed_rows_, {1, machine_3_});
+  RunFor(1s);
+  SetFlag<StoppableRequest>(true);
+  EXPECT_TRUE(GetTable().stoppable_machines.IsEmpty());
+}
+
+TEST_F(PlacementChangeTest, DrainRequestThatAnotherNodeRepeatsChangesNothing) {
+  const Bytes request = EncodeClientMessage(DrainRequest{++last_id, machine_3_, true});
+  machines[kRequester]->control.ForwardToRoot(1, request);
+  EXPECT_EQ(WaitForReply(), "");
+  SetFlag<DrainRequest>(false);
+  machines[1]->control.ForwardToRoot(1, request);
+  RunFor(3s);
+  EXPECT_TRUE(GetTable().drained_machines.IsEmpty());
+}
 
 TEST_F(PlacementChangeTest, SwitchesAfterLoadsAndRetiresAfterOldCalls) {
   machines[3]->facts.are_experts_loaded = false;

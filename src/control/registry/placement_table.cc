@@ -1,5 +1,7 @@
 #include "control/registry/placement_table.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 namespace hulmesh {
@@ -181,8 +183,15 @@ void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition posi
     // Version 0.3.0 could record invalid rows. All machines stopped here, so no Switch follows.
     return AppendResult({entry.request_id, error.what()});
   }
-  phase_ = Phase::kPrepared;
   preparation_ = entry;
+  if (const MachineSet hosts = other_.placement->GetAllHosts() & stoppable_machines;
+      !hosts.IsEmpty() && IsPreparationComputed()) {
+    other_ = {};
+    return AppendResult(
+        {entry.request_id,
+         fmt::format("machines {} are drained, and may be stopping", hosts.ToString())});
+  }
+  phase_ = Phase::kPrepared;
   last_version_ = stored.version;
   stored_other_ = std::move(stored);
   change_position_ = position;
@@ -195,6 +204,7 @@ void PlacementTable::ApplyEntry(const PlacementSwitched& /*entry*/, LogPosition 
   phase_ = Phase::kRetiring;
   std::swap(stored_current_, stored_other_);
   std::swap(current_, other_);
+  stoppable_machines = stoppable_machines - current_.placement->GetAllHosts();
   change_position_ = position;
   AppendResult({preparation_.request_id});
 }
@@ -210,6 +220,16 @@ void PlacementTable::ApplyEntry(const PlacementAbandoned& entry, LogPosition pos
 void PlacementTable::ApplyEntry(const PlacementRetired& /*entry*/, LogPosition position) {
   HULMESH_CHECK(phase_ == Phase::kRetiring, "position={} retires no placement", position);
   EndChange(position);
+}
+
+void PlacementTable::ApplyEntry(const StoppableChanged& entry, LogPosition /*position*/) {
+  if (!entry.is_stoppable) {
+    stoppable_machines = stoppable_machines - entry.machines;
+    return;
+  }
+  MachineSet machines = (entry.machines & drained_machines) - current_.placement->GetAllHosts();
+  if (phase_ == Phase::kPrepared) machines = machines - other_.placement->GetAllHosts();
+  stoppable_machines = stoppable_machines | machines;
 }
 
 void PlacementTable::ApplyEntry(const FormatUpgraded& entry, LogPosition position) {

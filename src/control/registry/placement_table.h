@@ -66,6 +66,7 @@ class PlacementTable {
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
   void ApplyEntry(const PlacementAbandoned& entry, LogPosition position);
   void ApplyEntry(const PlacementRetired& entry, LogPosition position);
+  void ApplyEntry(const StoppableChanged& entry, LogPosition position);
   void ApplyEntry(const FormatUpgraded& entry, LogPosition position);
 
   // Trailing fields of the snapshot, which are not part of this class's encoding. A snapshot of
@@ -74,6 +75,9 @@ class PlacementTable {
   std::optional<PlacementComputed> last_computed_request;
   // True if `drain` or `undrain` has requested each switch since GetRowsBeforeDrain was saved.
   bool has_only_drain_changes = false;
+  // The drained machines without experts that a `drain` may have reported as safe to stop. No
+  // computed placement gives them an expert, and each epoch keeps them drained.
+  MachineSet stoppable_machines;
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };

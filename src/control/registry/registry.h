@@ -21,7 +21,7 @@ using LogEntry =
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
                  MemberOutcomesPinned, JobDispatched, PlacementComputed, RepairCompleted,
-                 RepairResumed, SettingsChanged, ExpiredSteps>;
+                 RepairResumed, SettingsChanged, ExpiredSteps, StoppableChanged>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {

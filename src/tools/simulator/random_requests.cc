@@ -79,13 +79,13 @@ void RandomRequests::QueryOutcome(StepId step) {
 }
 
 void RandomRequests::DrainMachine() {
-  DrainRequest request{.is_drained = true};
+  DrainRequest request{.request_id = MixBits(++drain_request_count_), .is_drained = true};
   request.machines.Insert(scheduler_.DrawIndex(config_.GetMachineCount()));
   scheduler_.Trace("an operator drains machines {}", request.machines.ToString());
   requester_.SendCommand(EncodeClientMessage(request), [=, this](const RequestReply&) {
     scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(1ms, 1s), [=, this] {
-      requester_.SendCommand(EncodeClientMessage(DrainRequest{.machines = request.machines}),
-                             [](const RequestReply&) {});
+      const DrainRequest undrain{MixBits(++drain_request_count_), request.machines};
+      requester_.SendCommand(EncodeClientMessage(undrain), [](const RequestReply&) {});
     });
   });
 }

@@ -27,6 +27,7 @@ class RandomRequests {
   const ClusterConfig& config_;
   SimulatedRequester& requester_;
   PromiseChecker& checker_;
+  std::uint64_t drain_request_count_ = 0;
 };
 
 }  // namespace hulmesh
