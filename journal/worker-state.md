@@ -45,14 +45,31 @@ A worker can raise for some experts only, as when one of its devices has failed 
 | | An expert in all layers | The successes of other layers would hide a device that holds some layers |
 | | **An expert of one layer** | Chosen, up to 4,096 for a worker, which then fails as a whole |
 | After the replica has moved away | Forget the failure | A search would move it back as the only one, and an expert that raises everywhere would move for ever |
-| | **Keep it until a success** | Chosen. The recovery of a whole worker forgets those that it no longer has |
+| | Keep it until a token succeeds | Built first. No token goes there, so `drain` failed for ever ([PL881](bugs/PL881-invalid-rows-block-drain.md)) |
+| | **Keep it until a [probe](#probes) succeeds** | Chosen |
 | Failures while the whole worker fails | Count them | After a transient fault, the rebalancer moved 112 of 128 replicas ([PL888](bugs/PL888-recovered-workers-lose-their-experts.md)) |
 | | Ignore them | A broken layer fails whole batches, and would never be marked |
-| | **Count them from the second outage without a success of that expert** | Chosen |
+| | Count them from the second outage | Built next. An intermittent fault moved 96 of 128 ([PL890](bugs/PL890-intermittent-outage-marks-experts.md)) |
+| | **Probe them when the outage ends** | Chosen |
 | No candidate without a failure | Leave the expert without a host | Invalid rows would make the next crash a permanent outage |
 | | **Repair again, counting all replicas** | Chosen. The expert keeps replicas whose tokens can show the recovery |
 
 The worker's own node refuses the switch to a placement that would leave an expert with only failing replicas, so an explicit placement and an outdated plan are covered too.
+
+## Probes
+
+Failed calls cannot tell a broken replica from invalid rows or an outage, and each rule that tried brought a bug. So the worker makes a call that can: the same expert and row count, with a row that has succeeded.
+A replica is failing exactly if its latest probe raised and no call has succeeded since. The client keeps this state, and sends all of it on each connection.
+
+| Option | Verdict |
+|---|---|
+| Let marks expire | `drain` would rely on a replica that is known to fail |
+| A trial as a further replica | The router may never prefer it, and an idle cluster could not be drained |
+| Clear an expert's marks when it recovers on one host | Nothing clears them if the input ends before the last host has failed |
+| A row of zeros | It passes corrupt weights, and can fail a function that normalizes |
+| **A row that has succeeded** | Chosen. The objections under Probation remain: the worker makes a call that no token has asked for, and only a load gives an emptied worker an expert to probe |
+
+The reply to a load waits for its probes, so the node's check of the switch needs no timing. A probe that fails at the end of an outage is followed by one of a working expert; if that fails too, the outage continues.
 
 ## A wrong guess
 
@@ -63,6 +80,6 @@ The first tests sent tokens from one rank, and never saw the fault: the router u
 - One more client message after a cancellation, and four more bytes in a link state.
 - A replica that has had no token counts as serving, also on a worker with failing ones. With six workers, one of which failed a whole layer, searches gave it further experts of that layer, each with refusals until its repair.
   A new failing replica now counts like a crash for the search's backoff. Counting only proven replicas of such a worker was rejected: after invalid rows, `drain` would have no target until all workers restart.
-- A grouped C++ expert function fails all experts of its call, so a working expert that always shares a call with a broken one counts as failing too.
+- An expert that raises for most real rows on only one worker, but not for the probe's row, is not marked. A worker that has never had a successful call makes no probe.
 - Failing replicas and those of a worker on probation do not count toward `--rebalance-slots`.
 - For two-call jobs the state is per machine: a client without a model counts against every such job that has its rank.

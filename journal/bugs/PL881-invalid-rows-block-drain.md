@@ -1,7 +1,5 @@
 # PL881: one client's invalid rows block `drain` until a worker restarts
 
-**Open.**
-
 ## Found by
 
 Independent testing of a fix, on real processes.
@@ -12,12 +10,17 @@ An expert raised for a client's NaN rows, and the rebalancer moved it through al
 
 ## Cause
 
-Since the fix of PL660, a worker stays marked as failing for an expert that has moved away. Only a successful call clears the mark, and no token goes there.
+Three failed calls marked a replica, whatever their input. The mark stayed after the expert had moved away, and only a token could clear it.
 
-## Options
+## Fix
 
-Neither was built. Letting a mark expire would let `drain` rely on a replica that is known to fail, which is PL660's wrong answer. A trial as a further replica, as for a worker on probation, would be right, but `drain` would have to wait for its tokens.
+Only a failed [probe](../worker-state.md#probes) marks a replica, so invalid rows move nothing. A command may return an expert to a marked worker if no other has room.
+The worker probes it after the load, and its node rejects the change if that fails. The command then tries the other marked workers.
+
+## Cost
+
+One more call for every three that raise, and one for each failing replica in each placement change. A worker keeps one row for each rank. A batch without a failure costs nothing more.
 
 ## Test
 
-`test_invalid_rows_of_a_client_block_no_later_drain` in `tests/client/test_failing_replicas.py`, an expected failure. Only `--runxfail` runs it.
+`test_invalid_rows_of_a_client_mark_no_replica` and `test_drain_returns_an_expert_to_a_worker_that_passes_its_probe` in `tests/client/test_failing_replicas.py`.

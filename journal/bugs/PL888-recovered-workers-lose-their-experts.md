@@ -14,11 +14,7 @@ The failures of a whole worker also counted for each of its experts. The first g
 
 ## Fix
 
-A failure during an outage of the whole worker marks an expert only if it has also failed in an earlier outage, with no success since.
-
-## Cost
-
-A worker with one broken layer whose batches fail three times in a row is marked one pass later.
+When an outage ends, the worker probes the experts that have failed in it, as for [PL890](PL890-intermittent-outage-marks-experts.md).
 
 ## Test
 

@@ -131,11 +131,14 @@ class Drainer {
               [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
     WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
               [&] { return !NeedsLostRank(rows, hosts); });
-    requests_.SetStoppable(machines_, false, limits_);
-    try {
+    const auto install_rows = [&] {
       InstallPlacement(
           requests_, snapshot_.config, limits_,
           [&](PlacementState& state) { return ComputeRestoredRows(rows, state); }, machines_);
+    };
+    requests_.SetStoppable(machines_, false, limits_);
+    try {
+      install_rows();
     } catch (const PlacementNotRestored& error) {
       throw Error(
           fmt::format("machines {} stay drained, but have experts again, and are not safe to "
@@ -147,6 +150,15 @@ class Drainer {
       requests_.SetStoppable(machines_ & status_.stoppable_machines, true,
                              {internal::MakeDeadline(kStatusTimeout)});
       throw;
+    }
+    if (status_.failing_replicas.IsEmpty() && status_.failing_hosts.IsEmpty()) return;
+    try {
+      install_rows();  // The loads' probes have shown which further replicas are needed.
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error& error) {
+      fmt::print(stderr, "hulmesh: warning: cannot adapt the replicas to the failing workers: {}\n",
+                 error.what());
     }
   }
 
@@ -354,6 +366,12 @@ class Drainer {
                                                   PlacementState& state) const {
     const MachineSet drained = state.basis.drained - machines_;
     PlacementRows restored_rows = rows;
+    // A failing replica that has moved away may pass its probe.
+    const ReplicaSet failing_replicas = state.status.failing_replicas;
+    const Placement current = state.config.MakePlacement();
+    std::erase_if(state.status.failing_replicas.replicas, [&](const Replica& replica) {
+      return !replica.IsIn(current) && !state.disproved_hosts.Contains(replica.machine);
+    });
     // `rows` omit the replicas that the workers of these machines lack.
     const MachineSet absent_machines =
         state.assigned_machines - state.status.members - state.basis.drained;
@@ -364,6 +382,7 @@ class Drainer {
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);
     }
+    state.status.failing_replicas = failing_replicas;
     // A worker without a callback gets its experts back. The root verifies that it has them.
     for (const MachineId machine : (machines_ & state.basis.drained).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;

@@ -52,8 +52,8 @@ class LayerPlanner {
   [[nodiscard]] HostLists PlanFirstChange(const HostLists& current, const HostLists& target,
                                           std::size_t layer) const {
     const HostLists failing_hosts = failing_replicas_.ListHosts(static_cast<int>(layer));
-    ValidateTarget(RemoveReplicas(current, failing_hosts), RemoveReplicas(target, failing_hosts),
-                   layer);
+    // A worker probes its failing replicas in each change, and rejects one that depends on them.
+    ValidateTarget(RemoveReplicas(current, failing_hosts), target, layer);
     HostLists first = PlanChange(current, target, failing_hosts);
     for (HostLists hosts = first; hosts != target;) {
       HostLists next = PlanChange(hosts, target, failing_hosts);
@@ -133,6 +133,18 @@ MachineSet ListGainingMachines(const ClusterConfig& config, const PlacementRows&
   return machines;
 }
 
+// Returns the machines to which `rows` return one of their failing replicas.
+MachineSet ListProbedHosts(const PlacementState& state, const PlacementRows& rows) {
+  const ClusterConfig& config = state.config;
+  const Placement current = config.MakePlacement();
+  const Placement next(rows, config.GetMachineCount(), config.expert_count, config.layer_count);
+  MachineSet hosts;
+  for (const Replica& replica : state.status.failing_replicas.replicas) {
+    if (replica.IsIn(next) && !replica.IsIn(current)) hosts.Insert(replica.machine);
+  }
+  return hosts;
+}
+
 // The consecutive changes of one command.
 struct AppliedChanges {
   PlacementRows initial_rows;
@@ -165,9 +177,17 @@ void ApplyChanges(internal::ClusterRequests& requests, const ClusterConfig& conf
     std::this_thread::sleep_for(kRetryInterval);
     Require<Error>(!limits.IsExpired(), "timeout: the placement or the machines keep changing");
     PlacementState next = QueryPlacementState(requests, config, limits);
+    next.disproved_hosts = state.disproved_hosts;
     const bool has_same_hosts = HaveSameHosts(state, next);
-    if (error && has_same_hosts) std::rethrow_exception(error);
-    if (has_same_hosts && next.config.placement == rows) {
+    if (error && has_same_hosts) {
+      next.disproved_hosts = next.disproved_hosts | ListProbedHosts(state, rows);
+      if (next.disproved_hosts == state.disproved_hosts) std::rethrow_exception(error);
+      try {
+        target = compute_rows(next);
+      } catch (const Error&) {
+        std::rethrow_exception(error);
+      }
+    } else if (has_same_hosts && next.config.placement == rows) {
       next.slot_limits = state.slot_limits;
     } else {
       target = compute_rows(next);
@@ -238,7 +258,7 @@ MachineSet PlacementState::FindHostsExcludedFromSearch() const {
 }
 
 std::vector<int> PlacementState::ListTargetLimits(const MachineSet& excluded_hosts) const {
-  const MachineSet targets = serving_hosts - excluded_hosts;
+  const MachineSet targets = serving_hosts - disproved_hosts - excluded_hosts;
   std::vector<int> limits(slot_limits.size());
   for (const MachineId machine : targets.ToVector()) limits[machine] = slot_limits[machine];
   return limits;

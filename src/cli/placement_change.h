@@ -23,6 +23,8 @@ struct PlacementState {
   std::vector<int> slot_limits;         // As in PlacementReply.
   std::vector<HostGroup> model_groups;  // As in PlacementReply.
   MachineSet assigned_machines;         // As in PlacementReply.
+  // Those that were to regain a failing replica in a failed change of this InstallPlacement.
+  MachineSet disproved_hosts;
 
   // Returns the ranks that must keep a host of each of their experts, or none if `job` uses
   // workers.
@@ -35,7 +37,8 @@ struct PlacementState {
   // Returns the groups with a serving host that can lack experts although no machine is dead: an
   // incomplete model, and each group with an undrained member whose worker or rank is absent.
   [[nodiscard]] std::vector<HostGroup> ListDegradedGroups() const;
-  // Returns `slot_limits`, with 0 for the machines that do not serve or are among `excluded_hosts`.
+  // Returns `slot_limits`, with 0 for the machines that do not serve, `disproved_hosts` and
+  // `excluded_hosts`.
   [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& excluded_hosts) const;
   // Returns the machines to which a search gives no expert: the drained ones, and those outside a
   // two-call job that has experts.

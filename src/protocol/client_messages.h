@@ -193,13 +193,17 @@ struct ModelState {
   HULMESH_FIELDS(has_model)
 };
 
-// Follows each batch in which the worker or an expert is failing or recovers, and the next batch.
+// Follows each change of its values and each batch of a failing worker. It precedes the first
+// ExpertsLoaded of a connection, unless it is empty.
 struct ExpertState {
   static constexpr auto kType = ClientMessageType::kExpertState;
+  // Bounds a link state. A worker with more failing replicas is failing as a whole.
+  static constexpr std::size_t kMaxFailingExpertCount = 4096;
+
   bool is_failing = false;  // Every expert call of this rank's latest few batches has thrown.
-  std::vector<LayerExpert> failed_experts;     // Of this batch. Their latest few calls have thrown.
-  std::vector<LayerExpert> recovered_experts;  // Earlier `failed_experts` with an output in it.
-  HULMESH_FIELDS(is_failing, failed_experts, recovered_experts)
+  // Ascending. An expert stays after it has moved away, until the probe that follows its next load.
+  std::vector<LayerExpert> failing_experts;
+  HULMESH_FIELDS(is_failing, failing_experts)
 };
 
 // The label of an iteration's entry and commit is its index. Calls of different roles never pair.

@@ -1,16 +1,24 @@
 """A worker that raises for only some of its experts counts as no host of those (PL660)."""
 
-import time
+import contextlib
 
 import pytest
 
 import hulmesh
-from faulty_workers import FAULTY_RANK, exchange_and_check, start_workers
+from faulty_workers import (
+    FAULTY_RANK,
+    LOAD_OPTIONS,
+    FaultyExpert,
+    exchange_and_check,
+    start_workers,
+    wait_for_absent_workers,
+)
 from python_support import (
     list_expert_sets,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
+    wait_for_member_count,
     wait_until,
 )
 
@@ -103,12 +111,12 @@ def test_outage_of_a_whole_worker_marks_only_experts_that_fail_again():  # PL888
             client.exchange(make_batches(client, 64), layer=layer, allow_refused=True)
         wait_until(lambda: cluster.get_status()["absent_workers"])
         failing_layers -= {0, 1}
-        assert list_failing_layers(0) == set()
-        wait_until(lambda: list_failing_layers(2, 2, 2, 0) == {2})
+        assert list_failing_layers(0) == {2}
+        failing_layers.clear()
+        wait_until(lambda: list_failing_layers(2) == set())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="PL890", run=False)
-def test_intermittent_outage_of_a_worker_marks_no_expert():
+def test_intermittent_outage_of_a_worker_marks_no_expert():  # PL890
     is_broken = False
 
     def run_expert(layer, expert, rows):
@@ -134,27 +142,100 @@ def test_intermittent_outage_of_a_worker_marks_no_expert():
         assert not cluster.get_status()["failing_replicas"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="PL881", run=False)
-def test_invalid_rows_of_a_client_block_no_later_drain(run_hulmesh):
+def test_invalid_rows_of_a_client_mark_no_replica():  # PL881
+    row_counts = []
+
     def run_expert(layer, expert, rows):
         if (rows == 0x7FC0).any():
             raise ValueError("the input has a NaN")
+        if expert == 0:
+            row_counts.append(len(rows))
         return run_scaling_expert(layer, expert, rows)
 
-    flags = {"top_k": 1, "layers": 1, "expert_mode": "client", "rebalance_slots": 16}
-    options = {"load_fn": lambda *_: None, "drop_fn": lambda *_: None, "expert_slot_count": 32}
     with (
-        start_small_cluster("2x2x1", data_threads=1, **flags) as cluster,
-        cluster.connect(expert_fn=run_expert, **options),
-        cluster.connect([0]) as client,
+        start_small_cluster("1x1x1", expert_mode="client", copies=1, top_k=1) as cluster,
+        cluster.connect(expert_fn=run_expert, expert_concurrency=1) as client,
     ):
-        valid_batches, invalid_batches = make_batches(client, 64), make_batches(client, 64)
-        rows, expert_ids, _ = invalid_batches[0]
+        batches = make_batches(client, 64)
+        rows, expert_ids, _ = batches[0]
         expert_ids[:, 0] = [0] + [1 + index % 15 for index in range(63)]
         rows[0, 0] = 0x7FC0
-        for batches in [valid_batches] * 20 + [invalid_batches] * 150 + [valid_batches] * 100:
-            client.exchange(batches, allow_refused=True)
-            time.sleep(0.1)
-        for machine in range(4):
-            for command in ("drain", "undrain"):
-                run_hulmesh(command, f"--machines={machine}", "--state-dir", cluster.state_dir)
+
+        def count_probes():
+            assert client.exchange(batches, allow_refused=True)[0].refused.sum() == 1
+            assert not cluster.get_status()["failing_replicas"]
+            return len(row_counts)
+
+        wait_until(lambda: count_probes() >= 3)
+
+
+@contextlib.contextmanager
+def start_marked_workers(run_hulmesh, repaired_ranks):
+    """Yields a client and the drain of rank 0, whose expert 0 has failed on ranks 1 and 2."""
+    functions = [FaultyExpert() for _ in range(3)]
+    flags = {"experts": 4, "top_k": 1, "layers": 1, "expert_mode": "client"}
+    with (
+        start_small_cluster("3x1x1", placement=[1, 0, 2, -1, 3, -1], **flags) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        for rank, function in enumerate(functions):
+            options = {"expert_fn": function, "model_id": "v1", **LOAD_OPTIONS}
+            stack.enter_context(cluster.connect([rank], **options))
+        client = stack.enter_context(cluster.connect([0]))
+
+        def list_failing_machines():
+            client.exchange(make_batches(client, 64), allow_refused=True)
+            status = cluster.get_status()
+            return [replica["machine"] for replica in status["failing_replicas"]]
+
+        for rank, rows in [(1, [1, -1, 2, 0, 3, -1]), (2, [1, -1, 2, -1, 3, 0])]:
+            client.apply_placement([rows])
+            functions[rank].failing_experts.add(0)
+            wait_until(lambda rank=rank: list_failing_machines() == [rank])
+        client.apply_placement([[1, 0, 2, -1, 3, -1]])
+        for rank in repaired_ranks:
+            functions[rank].failing_experts.clear()
+        arguments = ("--state-dir", cluster.state_dir, "--machines=0")
+        yield client, run_hulmesh("drain", *arguments, check=False)
+
+
+@pytest.mark.parametrize("repaired_ranks", [[1], [2], []])
+def test_drain_returns_an_expert_to_a_worker_that_passes_its_probe(run_hulmesh, repaired_ranks):
+    with start_marked_workers(run_hulmesh, repaired_ranks) as (client, drain):  # PL881
+        hosts = [rank for rank, experts in enumerate(list_expert_sets(client)) if 0 in experts]
+        assert hosts == (repaired_ranks or [0]), drain.stderr
+        assert repaired_ranks or "keeps raising for expert 0" in drain.stderr
+        exchange_and_check(client)
+
+
+@pytest.mark.parametrize("is_whole_worker", [False, True])
+def test_undrain_restores_the_placement_of_a_repaired_worker(run_hulmesh, is_whole_worker):
+    with start_workers() as (cluster, _, function), cluster.connect() as client:
+        expected = list_expert_sets(client)
+        make_replica_fail(cluster, client, function)
+        function.fault = "raise" if is_whole_worker else None
+
+        def list_absent_workers():
+            client.exchange(make_batches(client, 64), allow_refused=True)
+            return cluster.get_status()["absent_workers"]
+
+        wait_until(lambda: bool(list_absent_workers()) == is_whole_worker)
+        arguments = ("--state-dir", cluster.state_dir, f"--machines={FAULTY_RANK}")
+        run_hulmesh("drain", *arguments)
+        function.recover()
+        function.failing_experts.clear()
+        run_hulmesh("undrain", *arguments)
+        assert list_expert_sets(client) == expected
+        exchange_and_check(client)
+
+
+def test_restarted_node_knows_the_failing_replicas_without_a_token():
+    with start_workers(allow_faults=True) as (cluster, _, function), cluster.connect([0]) as client:
+        expert = make_replica_fail(cluster, client, function)
+        cluster.inject_fault("kill", machine=FAULTY_RANK)
+        wait_for_member_count(cluster, 3)
+        cluster.inject_fault("restart", machine=FAULTY_RANK)
+        wait_for_member_count(cluster, 4)
+        wait_for_absent_workers(cluster, [])
+        replica = {"layer": 0, "expert": expert, "machine": FAULTY_RANK}
+        assert cluster.get_status()["failing_replicas"] == [replica]

@@ -449,6 +449,7 @@ void ClientCore::ChangeModel(const std::string& model_id,
     end_change(false);
     throw;
   }
+  experts_.ClearFailures();
   end_change(true);
 }
 

@@ -147,17 +147,101 @@ void ExpertService::SendDueReports(std::unique_lock<AdaptiveMutex>& lock) {
   }
 }
 
-void ExpertService::ReportFailures(Rank& rank, const Workspace& workspace) {
+void ExpertService::RecordFailures(std::size_t rank_index, const Workspace& workspace) {
+  Rank& rank = ranks_[rank_index];
   if (rank.failures.IsEmpty() && std::ranges::count(workspace.slot_outputs, nullptr) == 0) return;
   const auto slots = workspace.requests.GetSlots();
   std::vector<FailureTracker::ExpertCall> calls;
+  const auto* row = static_cast<const std::byte*>(workspace.rows.memory.get());
+  bool needs_row = true;
   for (const std::uint32_t index : workspace.slot_indexes) {
     const LayerExpert expert{slots[index].layer, slots[index].expert};
     if (calls.empty() || calls.back().expert != expert)
-      calls.push_back({expert, workspace.slot_outputs[index] == nullptr});
+      calls.push_back({expert, 0, workspace.slot_outputs[index] == nullptr});
+    ++calls.back().row_count;
+    const Dtype dtype = ConvertDtype(slots[index].dtype);
+    const std::byte* const begin = std::exchange(row, row + group_.settings.GetRowBytes(dtype));
+    if (!calls.back().has_failed && std::exchange(needs_row, false))
+      rank.probe_row = {{begin, row}, dtype};
   }
-  if (const std::optional<ExpertState> state = rank.failures.RecordBatch(calls))
-    workspace.connection->SendReplies(workspace.generation, EncodeClientMessage(*state));
+  rank.failures.RecordBatch(calls);
+  ReportFailures(rank_index);
+}
+
+void ExpertService::ReportFailures(std::size_t rank_index) {
+  Rank& rank = ranks_[rank_index];
+  RankConnection& connection = connections_[rank_index];
+  if (const std::optional<ExpertState> state = rank.failures.TakeReport(rank.confirmed_generation))
+    connection.SendReplies(rank.confirmed_generation, EncodeClientMessage(*state));
+  if (rank.is_probing) return;
+  if (rank.failures.HasProbe() && !is_stopped_) {
+    rank.is_probing = true;
+    probing_ranks_.push_back(rank_index);
+  } else if (!rank.pending_confirmation.empty()) {
+    connection.SendReplies(rank.confirmed_generation, std::exchange(rank.pending_confirmation, {}));
+  }
+}
+
+void ExpertService::RestrictExperts(std::size_t rank_index, const PlacementRows& experts) {
+  const std::lock_guard lock(mutex_);
+  ranks_[rank_index].failures.RestrictExperts(experts);
+}
+
+void ExpertService::ConfirmExperts(std::size_t rank_index, std::uint64_t connection_generation,
+                                   const PlacementRows& experts, Bytes reply) {
+  std::unique_lock<AdaptiveMutex> lock(mutex_);
+  Rank& rank = ranks_[rank_index];
+  rank.confirmed_generation = connection_generation;
+  rank.pending_confirmation = std::move(reply);
+  rank.failures.SetExperts(experts);
+  ReportFailures(rank_index);
+  const bool needs_thread = rank.is_probing;
+  lock.unlock();
+  if (needs_thread) connections_.RequestTaskCall();
+}
+
+void ExpertService::ClearFailures() {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t rank_index = 0; rank_index < ranks_.size(); ++rank_index) {
+    ranks_[rank_index].failures.ClearMarks();
+    ReportFailures(rank_index);
+  }
+}
+
+bool ExpertService::TakeProbeTurn() {
+  is_probe_turn_ =
+      !probing_ranks_.empty() && (!is_probe_turn_ || waiting_ranks_.empty() ||
+                                  !ranks_[probing_ranks_.front()].pending_confirmation.empty());
+  return is_probe_turn_;
+}
+
+void ExpertService::RunNextProbe(std::unique_lock<AdaptiveMutex>& lock) {
+  const std::size_t rank_index = probing_ranks_.front();
+  probing_ranks_.pop_front();
+  Rank& rank = ranks_[rank_index];
+  const std::optional<FailureTracker::ExpertCall> probe = rank.failures.TakeProbe();
+  if (!probe) {
+    rank.is_probing = false;
+    return ReportFailures(rank_index);
+  }
+  if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
+  Lease lease = rank.lease;
+  const ProbeRow row = rank.probe_row;
+  const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
+  --free_call_count_;
+  const bool needs_thread = CanStartCall();
+  lock.unlock();
+  if (needs_thread) connections_.RequestTaskCall();
+  const std::optional<bool> has_failed = prober_.RunProbe(group_.ranks[rank_index], *probe, row);
+  lease.reset();
+
+  lock.lock();
+  ++free_call_count_;
+  rank.failures.RecordProbe(*probe, has_failed);
+  if (!is_stopped_) probing_ranks_.push_back(rank_index);
+  ReportFailures(rank_index);
+  std::erase(running_batch_numbers_, batch_number);
+  SendDueReports(lock);
 }
 
 bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,
@@ -186,6 +270,7 @@ void ExpertService::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
   waiting_ranks_.clear();
+  probing_ranks_.clear();
   for (Rank& rank : ranks_) rank.requests.clear();
 }
 
@@ -283,6 +368,10 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   };
   if (!may_block) return unlock_and_request_thread(CanStartCall() && fast_batch_count_ == 0);
   while (CanStartCall() && !stop.stop_requested()) {
+    if (TakeProbeTurn()) {
+      RunNextProbe(lock);
+      continue;
+    }
     --free_call_count_;
     const std::size_t rank_index = TakeWaitingRank();
     Rank& rank = ranks_[rank_index];
@@ -331,7 +420,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     if (workspace.expert_count > 0) {
       policy_.RecordBatch(workspace.expert_count, slot_count, duration);
       policy_.RecordBytes(get_byte_count(), duration);
-      ReportFailures(rank, workspace);
+      RecordFailures(rank_index, workspace);
     }
     mean_batch_time_ +=
         (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;

@@ -13,7 +13,7 @@
 #include "base/adaptive_mutex.h"
 #include "client/library/batch_wait_policy.h"
 #include "client/library/connection_pool.h"
-#include "client/library/failure_tracker.h"
+#include "client/library/expert_prober.h"
 #include "client/library/layer_order.h"
 #include "client/library/worker_calls.h"
 #include "client/library/worker_turns.h"
@@ -38,6 +38,13 @@ class ExpertService {
   void ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation);
   // The result is ready when no expert call is left for the rank's requests so far.
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
+  // Precedes the drop of the rank's other experts, and the barrier before that.
+  void RestrictExperts(std::size_t rank_index, const PlacementRows& experts);
+  // Sends `reply`, the ExpertsLoaded for `experts`, once the node knows which of them are failing.
+  void ConfirmExperts(std::size_t rank_index, std::uint64_t connection_generation,
+                      const PlacementRows& experts, Bytes reply);
+  // Follows an update of the weights.
+  void ClearFailures();
   // Drops the requests that wait, and later ones.
   void Stop();
 
@@ -66,6 +73,11 @@ class ExpertService {
     RangeSet cancelled_ids;
     std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
     FailureTracker failures;
+    ProbeRow probe_row;
+    bool is_probing = false;  // It is among `probing_ranks_`, or its probe runs.
+    // Of the connection of the latest ConfirmExperts, whose reply may wait for the probes.
+    std::uint64_t confirmed_generation = 0;
+    Bytes pending_confirmation;
     bool is_awaited = false;  // A thread waits for more of its requests.
   };
 
@@ -92,15 +104,20 @@ class ExpertService {
   // since a job that is ahead of them would wait for all their rows.
   [[nodiscard]] std::vector<JobId> ListLargeJobs(const Rank& rank) const;
   [[nodiscard]] bool CanStartCall() const {
-    return !waiting_ranks_.empty() && free_call_count_ > 0;
+    return (!waiting_ranks_.empty() || !probing_ranks_.empty()) && free_call_count_ > 0;
   }
   [[nodiscard]] static bool IsCancelled(const Rank& rank, std::uint64_t connection_generation,
                                         const ExpertRequests& requests);
   // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
   [[nodiscard]] bool IsCancelled(Workspace& workspace);
   static void DropCancelledRequests(Rank& rank);
-  // Sends an ExpertState if one is due. The mutex keeps those of a rank in order.
-  static void ReportFailures(Rank& rank, const Workspace& workspace);
+  void RecordFailures(std::size_t rank_index, const Workspace& workspace);
+  // Queues the rank's probes, and sends its due messages. The mutex keeps those in order.
+  void ReportFailures(std::size_t rank_index);
+  // Probes take turns with batches, unless a load waits for them.
+  [[nodiscard]] bool TakeProbeTurn();
+  // Releases `lock` during the call.
+  void RunNextProbe(std::unique_lock<AdaptiveMutex>& lock);
   // Releases `lock` while it sends.
   void SendDueReports(std::unique_lock<AdaptiveMutex>& lock);
   // Starts the calls that wait behind one that was expected to be fast.
@@ -121,11 +138,14 @@ class ExpertService {
   const GroupedExpertFunction grouped_function_;
   ConnectionPool& connections_;
   WorkerCalls& calls_;
+  const ExpertProber prober_{group_, expert_function_, grouped_function_, calls_};
 
   // No thread is woken while this is held: it could preempt the holder, and stall all ranks.
   AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  std::deque<std::size_t> probing_ranks_;
+  bool is_probe_turn_ = false;
   RankTurns rank_turns_;
   JobId latest_job_ = 0;
   std::uint64_t job_change_count_ = 0;

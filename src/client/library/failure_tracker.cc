@@ -3,33 +3,154 @@
 #include <algorithm>
 #include <utility>
 
+#include "topology/expert_sets.h"
+
 namespace hulmesh::internal {
 namespace {
 
-// From this many consecutive failures on, a worker or a replica does not count as a host.
+// After this many consecutive failures, a worker is failing, or an expert gets a probe.
 constexpr int kMaxFailureCount = 3;
 
 }  // namespace
 
-std::optional<ExpertState> FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
-  failed_batch_count_ = std::ranges::all_of(calls, &ExpertCall::has_failed)
-                            ? std::min(failed_batch_count_ + 1, kMaxFailureCount)
-                            : 0;
-  ExpertState state{.is_failing = failed_batch_count_ == kMaxFailureCount};
+bool FailureTracker::IsFailing() const {
+  return failed_batch_count_ == kMaxFailureCount || is_recovering_;
+}
+
+bool FailureTracker::IsHeld(const LayerExpert& expert) const {
+  return std::ranges::binary_search(held_experts_[expert.layer % held_experts_.size()],
+                                    expert.expert);
+}
+
+void FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
+  std::size_t row_count = 0;
   for (const ExpertCall& call : calls) {
-    if (call.has_failed) {
-      int& count = failed_call_counts_[call.expert];
-      count = std::min(count + 1, kMaxFailureCount);
-      if (count == kMaxFailureCount) state.failed_experts.push_back(call.expert);
-    } else if (const auto entry = failed_call_counts_.extract(call.expert);
-               entry && entry.mapped() == kMaxFailureCount) {
-      state.recovered_experts.push_back(call.expert);
+    row_count += call.row_count;
+    if (!call.has_failed) continue;
+    Failure& failure = failures_[call.expert];
+    failure.call_count = std::min(failure.call_count + 1, kMaxFailureCount);
+    failure.row_count = call.row_count;
+  }
+  for (const ExpertCall& call : calls) {
+    if (!call.has_failed) RecordSuccess(call);
+  }
+  if (std::ranges::all_of(calls, &ExpertCall::has_failed)) {
+    failed_batch_count_ = std::min(failed_batch_count_ + 1, kMaxFailureCount);
+    failed_batch_row_count_ = row_count;
+  }
+  if (failed_batch_count_ == kMaxFailureCount) {
+    is_report_due_ = true;  // Each report ends a probation.
+    return CancelProbes();
+  }
+  for (const ExpertCall& call : calls) {
+    const auto entry = failures_.find(call.expert);
+    if (entry != failures_.end() && entry->second.call_count == kMaxFailureCount &&
+        !entry->second.is_marked) {
+      AddProbe(entry->first, entry->second);
     }
   }
-  const bool has_failure = state.is_failing || !state.failed_experts.empty();
-  if (std::exchange(is_report_due_, has_failure) || has_failure || !state.recovered_experts.empty())
-    return state;
+}
+
+void FailureTracker::RecordSuccess(const ExpertCall& call) {
+  working_call_ = call;
+  if (auto entry = failures_.extract(call.expert)) SetMark(entry.mapped(), false);
+  if (std::exchange(failed_batch_count_, 0) == kMaxFailureCount) EndOutage();
+}
+
+void FailureTracker::EndOutage() {
+  for (auto& [expert, failure] : failures_) {
+    SetMark(failure, false);
+    AddProbe(expert, failure);
+  }
+  is_recovering_ = HasProbe();
+  is_report_due_ |= !is_recovering_;
+}
+
+void FailureTracker::ClearMarks() {
+  is_report_due_ |= IsFailing();
+  failed_batch_count_ = 0;
+  CancelProbes();
+  for (auto& [expert, failure] : failures_) SetMark(failure, false);
+}
+
+void FailureTracker::SetMark(Failure& failure, bool is_marked) {
+  is_report_due_ |= std::exchange(failure.is_marked, is_marked) != is_marked && !IsFailing();
+}
+
+void FailureTracker::RestrictExperts(const PlacementRows& experts) {
+  held_experts_ = CombineExperts(held_experts_, experts, std::ranges::set_intersection);
+}
+
+void FailureTracker::SetExperts(const PlacementRows& experts) {
+  std::vector<LayerExpert> candidates;
+  for (const auto& [expert, failure] : failures_) {
+    if (failure.is_marked || !IsHeld(expert)) candidates.push_back(expert);
+  }
+  held_experts_ = experts;
+  for (const LayerExpert& expert : candidates) AddProbe(expert, failures_.at(expert));
+}
+
+void FailureTracker::AddProbe(const LayerExpert& expert, Failure& failure) {
+  if (working_call_ && IsHeld(expert) && !std::exchange(failure.is_probe_due, true))
+    probes_.push_back(expert);
+}
+
+void FailureTracker::CancelProbes() {
+  for (const LayerExpert& expert : std::exchange(probes_, {})) {
+    if (const auto entry = failures_.find(expert); entry != failures_.end())
+      entry->second.is_probe_due = false;
+  }
+  is_recovering_ = needs_control_probe_ = false;
+}
+
+std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
+  is_control_probe_running_ =
+      std::exchange(needs_control_probe_, false) && working_call_ && IsHeld(working_call_->expert);
+  if (is_control_probe_running_) return working_call_;
+  while (!probes_.empty()) {
+    const LayerExpert expert = probes_.front();
+    probes_.pop_front();
+    const auto entry = failures_.find(expert);
+    if (entry == failures_.end() || !std::exchange(entry->second.is_probe_due, false) ||
+        !IsHeld(expert)) {
+      continue;
+    }
+    // A worker that fails for a lack of memory must not recover through a smaller call.
+    return ExpertCall{expert, failed_batch_count_ == kMaxFailureCount ? failed_batch_row_count_
+                                                                      : entry->second.row_count};
+  }
+  is_report_due_ |= std::exchange(is_recovering_, false);
   return std::nullopt;
+}
+
+void FailureTracker::RecordProbe(const ExpertCall& probe, std::optional<bool> has_failed) {
+  if (!has_failed) return;
+  if (is_control_probe_running_) {
+    if (!*has_failed || !is_recovering_) return;
+    failed_batch_count_ = kMaxFailureCount;
+    return CancelProbes();
+  }
+  if (!*has_failed) return RecordSuccess(probe);
+  const auto entry = failures_.find(probe.expert);
+  if (entry == failures_.end()) return;
+  SetMark(entry->second, true);
+  needs_control_probe_ = is_recovering_;
+}
+
+std::optional<ExpertState> FailureTracker::TakeReport(std::uint64_t generation) {
+  const bool is_new_connection = std::exchange(reported_generation_, generation) != generation;
+  if (!std::exchange(is_report_due_, false) && (!is_new_connection || failures_.empty()))
+    return std::nullopt;
+  ExpertState state{.is_failing = IsFailing()};
+  for (const auto& [expert, failure] : failures_) {
+    if (failure.is_marked && !state.is_failing) state.failing_experts.push_back(expert);
+  }
+  // A probe precedes the return of the others in any case.
+  if (state.failing_experts.size() > ExpertState::kMaxFailingExpertCount)
+    std::erase_if(state.failing_experts, [&](const LayerExpert& each) { return !IsHeld(each); });
+  if (state.failing_experts.size() > ExpertState::kMaxFailingExpertCount)
+    return ExpertState{.is_failing = true};
+  return state;
 }
 
 }  // namespace hulmesh::internal

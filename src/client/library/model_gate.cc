@@ -33,9 +33,9 @@ void ModelGate::EndScope(int& scope_count) {
   if (--scope_count == 0 && is_closed_) has_changed_.notify_all();
 }
 
-bool ModelGate::HasModel() {
+std::optional<std::uint64_t> ModelGate::GetModelHash() {
   const std::lock_guard lock(mutex_);
-  return model_hash_.has_value();
+  return model_hash_;
 }
 
 bool ModelGate::Close(TimePoint deadline) {

@@ -50,7 +50,8 @@ class ModelGate {
   explicit ModelGate(std::uint64_t model_hash) : model_hash_(model_hash) {}
 
   // False during an update, and after one that has thrown.
-  [[nodiscard]] bool HasModel();
+  [[nodiscard]] bool HasModel() { return GetModelHash().has_value(); }
+  [[nodiscard]] std::optional<std::uint64_t> GetModelHash();
 
   // Ends the waits of all LoadScopes, for a worker whose functions no longer run.
   void ShutDown();

@@ -82,6 +82,7 @@ void WeightLoader::RunThread() {
 
 std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExperts& request) {
   const ModelGate::LoadScope scope(calls_.GetModelGate());
+  experts_.RestrictExperts(rank_index, request.experts);
   const std::size_t layer_count = group_.settings.layer_count;
   PlacementMap experts = ExpandRows(request.experts, layer_count);
   PlacementMap& held = ranks_[rank_index].held_experts;
@@ -167,9 +168,11 @@ bool WeightLoader::WaitForLeases(std::size_t rank_index, const PlacementMap& exp
 
 void WeightLoader::SendReply(std::size_t rank_index, const Request& request,
                              const std::string& error) {
-  connections_[rank_index].SendReplies(
-      request.generation, EncodeClientMessage(ExpertsLoaded{request.message.request_id,
-                                                            TruncateText(error, kMaxTextBytes)}));
+  Bytes reply = EncodeClientMessage(
+      ExpertsLoaded{request.message.request_id, TruncateText(error, kMaxTextBytes)});
+  if (!error.empty()) return connections_[rank_index].SendReplies(request.generation, reply);
+  experts_.ConfirmExperts(rank_index, request.generation, request.message.experts,
+                          std::move(reply));
 }
 
 bool WeightLoader::WaitForFirstLoads(TimePoint quiet_time, TimePoint deadline) {

@@ -109,7 +109,7 @@ bool WorkerManager::IsWorkerAwaited() const {
 
 std::vector<LayerExpert> WorkerManager::ListFailingExperts() const {
   if (health_.is_failing) return {};
-  return {health_.failing_experts.begin(), health_.failing_experts.end()};
+  return health_.failing_experts;
 }
 
 ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
@@ -118,12 +118,15 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
   if (context_.registry.placements.FindPrepared() == nullptr) return state;
+  // The probes that follow a load may end a failure.
+  const bool awaits_probes = worker_->loader.IsLoading() && !IsPaused() && !IsBlocked();
   if (const std::optional<LayerExpert> expert =
           FindDependentExpert(ListFailingExperts(), absent_hosts, failing_replicas)) {
     state.is_loaded = false;
+    if (awaits_probes || !state.error.empty()) return state;
     state.error = fmt::format(
-        "it keeps raising for expert {} of layer {}, which would have no other host. Restart it, "
-        "or keep another replica until one of its calls has succeeded",
+        "it keeps raising for expert {} of layer {}, which would have no other host. Repair or "
+        "restart it",
         expert->expert, expert->layer);
     return state;
   }
@@ -136,8 +139,8 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
   } else if (IsWorkerFailing()) {
     return state;  // It can load further replicas, whose tokens may show its recovery.
   }
-  if (const char* fault = DescribeFault();
-      fault != nullptr && !state.is_loaded && fault_time_ <= context_.now - kFaultyWorkerTimeout)
+  if (const char* fault = DescribeFault(); fault != nullptr && !state.is_loaded && !awaits_probes &&
+                                           fault_time_ <= context_.now - kFaultyWorkerTimeout)
     state.error = fmt::format("it has been {} for {} s", fault, kFaultyWorkerTimeout.count());
   return state;
 }
@@ -162,17 +165,23 @@ std::optional<LayerExpert> WorkerManager::FindDependentExpert(
   const PlacementTable& table = context_.registry.placements;
   const Placement& current = *table.GetCurrent().placement;
   const Placement& prepared = *table.FindPrepared()->placement;
+  const WorkerTable& workers = context_.registry.workers;
+  const auto& model_key = workers.GetWorker(context_.machine).client.GetModelKey();
   for (const LayerExpert& each : experts) {
+    if (!Replica{each.layer, each.expert, context_.machine}.IsIn(prepared)) continue;
     const auto is_serving = [&](MachineId host) {
       return host != context_.machine && context_.registry.members.Contains(host) &&
              !absent_hosts.Contains(host) &&
              !failing_replicas.Contains({each.layer, each.expert, host});
     };
-    if (Replica{each.layer, each.expert, context_.machine}.IsIn(prepared) &&
-        std::ranges::none_of(prepared.GetHosts(each.layer, each.expert), is_serving) &&
-        std::ranges::any_of(current.GetHosts(each.layer, each.expert), is_serving)) {
-      return each;
-    }
+    const auto serves_model = [&](MachineId host) {
+      return is_serving(host) && workers.GetWorker(host).client.GetModelKey() == model_key;
+    };
+    const auto loses_last_host = [&](const auto& predicate) {
+      return std::ranges::none_of(prepared.GetHosts(each.layer, each.expert), predicate) &&
+             std::ranges::any_of(current.GetHosts(each.layer, each.expert), predicate);
+    };
+    if (loses_last_host(is_serving) || loses_last_host(serves_model)) return each;
   }
   return std::nullopt;
 }

@@ -119,18 +119,20 @@ void ClientSessions::HandleAttachResponse(const AttachResponse& response) {
 
 void ClientSessions::HandleMessage(ConnectionId connection, const ModelState& message) {
   WorkerHealth& health = sessions_.at(connection).health;
-  health = {.has_model = message.has_model};
+  health.has_model = message.has_model;
   if (connection == worker_) exchange_.SetWorkerHealth(health);
 }
 
 void ClientSessions::HandleMessage(ConnectionId connection, const ExpertState& message) {
   WorkerHealth& health = sessions_.at(connection).health;
-  for (const auto [layer, expert] : message.failed_experts) {
+  Require<CorruptData>(message.failing_experts.size() <= ExpertState::kMaxFailingExpertCount,
+                       "an ExpertState has {} experts", message.failing_experts.size());
+  for (const auto [layer, expert] : message.failing_experts) {
     Require<CorruptData>(
         layer < state_.config.layer_count && expert >= 0 && expert < state_.config.expert_count,
         "an ExpertState has the invalid layer={} or expert={}", layer, expert);
   }
-  health.ApplyReport(message, *state_.registry.placements.GetCurrent().placement, state_.machine);
+  health = {health.has_model, message.is_failing, health.report_count + 1, message.failing_experts};
   if (connection == worker_) exchange_.SetWorkerHealth(health);
 }
 
