@@ -1,19 +1,27 @@
 # NW419: threads cannot use CPUs that are added to their cpuset
 
-**Open.**
-
 ## Found by
 
 A test on real processes in a cpuset.
 
 ## Symptom
 
-After small steps, threads of nodes and clients stay on their two CPUs when the cpuset grows to three.
+After small steps, threads of nodes and clients stayed on their two CPUs when the cpuset grew to three.
 
 ## Cause
 
-As read from the code: `MoveToCpu` restores the mask that it has read, which is the cpuset's. Since Linux 6.2, the kernel records it as the user's request, and intersects each later cpuset with it.
+`MoveToCpu` restored the mask that it had read, which is the cpuset's. Since Linux 6.2, the kernel records it as the user's request, and intersects each later cpuset with it. The home CPUs of polling threads were also chosen only once.
+
+## Fix
+
+A thread whose mask equals its cpuset requests all CPUs again. A narrower mask, as from `taskset`, is restored. While a node polls, it chooses the home CPUs of its threads and clients anew once a second.
+
+Linux does not report the request itself, so a `taskset` of exactly the cpuset follows that cpuset when it grows. The number of data threads and the batching delays remain those of the start.
+
+## Cost
+
+Two more system calls for each move, of which a thread makes at most 50 a second.
 
 ## Test
 
-`test_threads_can_use_a_cpu_that_is_added_to_their_cpuset` in `tests/network/test_open_processor_bugs.py`, an expected failure. Only `--runxfail` runs it.
+`MoveToCpuTest`, which needs a writable cpuset of cgroup v1. The new choice of home CPUs has no test.

@@ -55,10 +55,18 @@ void MoveToCpu(int cpu) {
   if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0 ||
       !CPU_ISSET(cpu, &allowed_cpus))
     return;
+  // Linux reports the intersection of the requested mask with the cpuset, and keeps the request for
+  // later cpusets. So a thread that only its cpuset confines must request all CPUs again.
+  cpu_set_t all_cpus{};
+  for (int index = 0; index < CPU_SETSIZE; ++index) CPU_SET(index, &all_cpus);
+  cpu_set_t cpuset_cpus{};
+  sched_setaffinity(0, sizeof(all_cpus), &all_cpus);
+  sched_getaffinity(0, sizeof(cpuset_cpus), &cpuset_cpus);
   cpu_set_t target{};
   CPU_SET(cpu, &target);
   sched_setaffinity(0, sizeof(target), &target);
-  sched_setaffinity(0, sizeof(allowed_cpus), &allowed_cpus);
+  sched_setaffinity(0, sizeof(cpu_set_t),
+                    CPU_EQUAL(&allowed_cpus, &cpuset_cpus) ? &all_cpus : &allowed_cpus);
 }
 
 bool HasRunnableThread(pid_t pid, std::string_view thread_name) {

@@ -35,7 +35,8 @@ struct PollingLayout {
                                                             int thread_count);
 
 // Moves the calling thread to `cpu`, if it may run there. Its affinity stays as it is, so the
-// kernel can move it away again, and threads that it starts are not confined.
+// kernel can move it away again, also to a CPU that is later added to its cpuset, and threads that
+// it starts are not confined.
 void MoveToCpu(int cpu);
 
 // Returns whether a thread of the process `pid` runs or waits for a CPU. An empty `thread_name`

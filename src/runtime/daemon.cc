@@ -73,6 +73,8 @@ bool IsSecondPlaneShared(const ClusterConfig& config, std::span<const PollingLay
 constexpr int kMaxHugePageNodeCount = 1024;
 constexpr Duration kStartWaitPerNode = std::chrono::milliseconds(2);
 
+constexpr Duration kLayoutCheckInterval = std::chrono::seconds(1);
+
 // A write to another host costs about as much as the local writes of this many nodes.
 constexpr int kTcpNodesPerCpu = 4;
 
@@ -325,9 +327,22 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     links_.WaitUntil(poll_set_, may_sleep ? deadline : Time{});
   }
 
+  // The process's cpuset or affinity may change while it runs.
+  void UpdateLayouts(Time now) {
+    if (now < layout_check_time_) return;
+    layout_check_time_ = now + kLayoutCheckInterval;
+    auto layouts =
+        SelectPollingLayouts(config_, deployment_, options_.machine, thread_plan_.thread_count);
+    if (layouts == layouts_) return;
+    layouts_ = std::move(layouts);
+    for (std::size_t index = 0; index < data_threads_.size(); ++index)
+      data_threads_[index].SendLayout(layouts_[1 + index]);
+  }
+
   // Returns false if the loop should sleep instead.
   bool PollUntil(Time deadline) {
     const Time start = ReadClock();
+    if (poller_.IsPolling(start)) UpdateLayouts(start);
     // Beside other programs, the kernel chooses the CPUs, and the sleeping planes leave it some.
     const auto select_layout = [&](PollingLayout layout) {
       const bool has_several_cpus = layouts_.front().home_cpu != layouts_.back().home_cpu;
@@ -389,7 +404,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   const ClusterConfig& config_;
   const Deployment deployment_;
   const DataThreadPlan thread_plan_;
-  const std::vector<PollingLayout> layouts_;
+  std::vector<PollingLayout> layouts_;
+  Time layout_check_time_{};
   const NodeOptions options_;
   DeploymentWatcher watcher_{state_directory_, config_, deployment_, options_.machine};
   LinkSet links_;  // Before the other sockets: its port excludes a second process.

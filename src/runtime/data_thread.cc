@@ -140,7 +140,7 @@ void DataThread::Run(const std::stop_token& stop_token) {
   }
 }
 
-void DataThread::HandleInput(Input& input, std::deque<Plane>& planes) const {
+void DataThread::HandleInput(Input& input, std::deque<Plane>& planes) {
   if (auto* batch = std::get_if<Batch<PlaneInput>>(&input)) {
     const Time now = ReadClock();
     for (PlaneInput& message : batch->messages)
@@ -148,6 +148,8 @@ void DataThread::HandleInput(Input& input, std::deque<Plane>& planes) const {
   } else if (auto* connection = std::get_if<PlaneConnection>(&input)) {
     PlaneLinks& links = planes[connection->shard_index / thread_count_].links;
     links.AddConnection(std::move(*connection));
+  } else if (const auto* layout = std::get_if<PollingLayout>(&input)) {
+    poller_.SetLayout(*layout);
   } else if (auto* task = std::get_if<Task>(&input)) {
     (*task)(planes);
   }

@@ -44,6 +44,7 @@ class DataThread {
   void DeliverOutput(const PollSet& poll_set);
 
   void SendConnection(PlaneConnection connection);
+  void SendLayout(const PollingLayout& layout) { Send(layout); }
   // Passes the node's input to the planes. Blocks while the thread is stalled, so that the
   // neighbors see the stall as one of the node's event loop.
   void SendInput(Time now);
@@ -59,12 +60,13 @@ class DataThread {
   };
   using Task = std::packaged_task<void(std::deque<Plane>&)>;
   // std::monostate only wakes the thread.
-  using Input = std::variant<std::monostate, Batch<PlaneInput>, PlaneConnection, Task>;
+  using Input =
+      std::variant<std::monostate, Batch<PlaneInput>, PlaneConnection, PollingLayout, Task>;
 
   void Send(Input input);
   void Run(const std::stop_token& stop_token);
   void RunPlanes(const std::stop_token& stop_token);
-  void HandleInput(Input& input, std::deque<Plane>& planes) const;
+  void HandleInput(Input& input, std::deque<Plane>& planes);
 
   const ClusterConfig& config_;
   const MachineId machine_;
