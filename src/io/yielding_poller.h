@@ -70,6 +70,7 @@ class YieldingPoller {
       if (now >= return_time_) ReturnToHomeCpu(now);
       std::this_thread::yield();
       const Time yield_time = std::exchange(now, ReadClock());
+      if (backoff_.IsLongYield(now - yield_time)) backoff_.RecordCpuTime(TakeThreadCpuTime());
       if (!backoff_.RecordYield(now - yield_time)) {
         if (has_input(now)) stall_time_ = now - yield_time;
         return false;
@@ -87,6 +88,13 @@ class YieldingPoller {
   void RestoreTimeSlice() { SelectTimeSlice({}); }
 
  private:
+  // Returns the calling thread's CPU time since its previous call.
+  [[nodiscard]] static Duration TakeThreadCpuTime() {
+    thread_local Duration previous_time{};
+    const Duration time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+    return time - std::exchange(previous_time, time);
+  }
+
   void SelectTimeSlice(Duration time_slice) {
     if (std::exchange(time_slice_, time_slice) != time_slice) SetTimeSlice(time_slice);
   }

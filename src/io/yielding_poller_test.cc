@@ -65,6 +65,18 @@ TEST(PollingBackoffTest, TakesNoTimeSliceOfAnotherPollingThreadForABusyProgram) 
   EXPECT_TRUE(backoff.IsSuspended(kStart));
 }
 
+// Three busy programs take 10 ms in each turn, and so can 15 other threads with long rounds.
+TEST(PollingBackoffTest, SuspendsIfItsOwnRoundsAreTooShortToExplainTheYields) {
+  for (const Duration round_time : {50us, 500us}) {
+    PollingBackoff backoff(16);
+    for (int count = 0; count < 100; ++count) {
+      backoff.RecordCpuTime(round_time);
+      if (!backoff.RecordYield(10ms)) backoff.RecordInput(2000, kStart);
+    }
+    EXPECT_EQ(backoff.IsSuspended(kStart), round_time == 50us);
+  }
+}
+
 TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
   YieldingPoller poller({.nodes_per_cpu = 1});
   poller.FinishRound(0, /*expects_input=*/false, kStart);
