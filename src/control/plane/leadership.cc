@@ -84,8 +84,10 @@ bool Leadership::HasQuorum(const MachineSet& component) const {
   // Directly after an upgrade from format version 1, the registry has members but no record.
   MachineSet members = state_.record.epoch != 0 ? state_.view.members : state_.registry.members;
   if (members.IsEmpty()) members = state_.config.GetInitialMachines();
-  return hulmesh::HasQuorum(component, members, state_.GetExpectedMachines(),
-                            state_.record.drained);
+  // With the machines that its epoch would omit, a majority could replace a larger epoch, whose
+  // side would then take over again.
+  return hulmesh::HasQuorum(component & (members | SelectMembers(component)), members,
+                            state_.GetExpectedMachines(), state_.record.drained);
 }
 
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {

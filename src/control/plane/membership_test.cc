@@ -141,6 +141,63 @@ TEST(ExitDetectorTest, MajorityWithoutEtcdTrustsItsEpochOnlyWhileTheMissingProce
   }
 }
 
+TEST(ExitDetectorTest, ExitOfASideThatHadTimeForATakeoverIsNoProof) {
+  for (const bool is_paused : {false, true}) {
+    TestCluster cluster(MakeMesh({3, 1, 1}));
+    cluster.has_one_host = true;
+    cluster.StartAllMachines();
+    ASSERT_TRUE(cluster.RunUntilSettled());
+    const ClusterState& state = cluster.machines[0]->state;
+    cluster.machines_without_store = MachineSet::MakeFull(2);
+    cluster.CloseLinkEnd(MakeLinkId(2, 1));
+    if (!is_paused) cluster.CloseLinkEnd(MakeLinkId(1, 0));
+    std::array<std::unique_ptr<TestCluster::Machine>, 2> paused_machines;
+    if (is_paused) std::ranges::swap_ranges(paused_machines, cluster.machines);
+    cluster.RunFor(10s);
+    ASSERT_GT(cluster.ReadHead().epoch, state.record.epoch);
+    cluster.StopMachine(2);
+    if (is_paused) std::ranges::swap_ranges(paused_machines, cluster.machines);
+    cluster.RunFor(5ms);
+    cluster.CloseLinkEnd(MakeLinkId(1, 0));
+    cluster.RunFor(20s);
+    EXPECT_FALSE(state.IsEpochConfirmed(cluster.now)) << "is_paused=" << is_paused;
+  }
+}
+
+TEST(ProbationTest, MajorityThatWouldRecordFewerMembersDoesNotAlternateWithAnotherSide) {
+  TestCluster cluster(MakeMesh({9, 1, 1}));
+  cluster.StartAllMachines();
+  ASSERT_TRUE(cluster.RunUntilSettled());
+  for (const auto& machine : cluster.machines) machine->facts.has_step_in_flight = true;
+  cluster.CutLink(MakeLinkId(4, 0));
+  const auto flap_link = [&](int count) {
+    for (; count > 0; --count) {
+      cluster.CutLink(MakeLinkId(2, 0));
+      cluster.RunFor(200ms);
+      cluster.ConnectLink(MakeLinkId(2, 0));
+      cluster.RunFor(3s);
+    }
+  };
+  cluster.RunFor(5s);
+  flap_link(15);
+  const Epoch epoch = cluster.ReadHead().epoch;
+  flap_link(20);
+  EXPECT_EQ(cluster.ReadHead().epoch, epoch);
+  cluster.RunFor(15s);
+  EXPECT_EQ(cluster.machines[0]->state.view.members, MachineSet::MakeFull(5));
+}
+
+TEST_F(MembershipTest, IdleSideThatIsReplacedStopsServingWithinFiveSeconds) {
+  for (const MachineId id : {6, 5, 4, 3, 2}) {
+    StopMachine(id);
+    RunFor(5s);
+  }
+  for (const MachineId id : {3, 4, 5, 6}) StartMachine(id);
+  ASSERT_TRUE(RunUntil([&] { return machines[3]->state.IsServing(); }));
+  RunFor(5100ms);
+  for (const MachineId id : {0, 1}) EXPECT_FALSE(machines[id]->state.IsServing());
+}
+
 TEST(DrainedMachinesTest, RestartedMajorityTakesOverOnlyFromDeadMembers) {
   TestCluster cluster(MakeTorus({9, 1, 1}));
   cluster.StartAllMachines();
