@@ -23,6 +23,11 @@ class JobTurns {
   // Requires that `job` waits.
   void RemoveJob(JobId job);
 
+  // Returns the share of the job that has the turn, relative to a normal one, or 0 without any.
+  [[nodiscard]] int GetWeight() const {
+    return waiting_.empty() ? 0 : static_cast<int>(kHighPriorityWeight / waiting_.front().cost);
+  }
+
   // The following require a job that waits, and concern the one that has the turn.
   [[nodiscard]] JobId GetJob() const { return waiting_.front().job; }
   // Returns the amount after which another job has the turn.

@@ -36,6 +36,9 @@ class RateLimiter {
   // While the next record is urgent, it waits only for the record in transmission, as on a real
   // wire, and not for the credit of a batch.
   void SetUrgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // With a nonzero weight, this limiter's backlog gets `weight` bytes for each byte of the bucket's
+  // other limiters, and goes first until it has used that share. Only one of them may have one.
+  void SetWeight(int weight) { weight_ = weight; }
 
   // Returns the budget of the next frame, or 0 if the link should wait. The frame may exceed the
   // budget by one record. Call it whenever `queued_bytes` may have changed, also to 0.
@@ -55,16 +58,23 @@ class RateLimiter {
     double credit_bytes = 0;        // Negative after a frame that exceeded its budget.
     std::size_t backlog_bytes = 0;  // Of all its limiters.
     Time update_time{};
+    std::size_t weighted_backlog_bytes = 0;  // Of the limiter with a weight.
+    int weight = 1;                          // Its latest nonzero one.
+    double share_bytes = 0;                  // What it may send before the others.
   };
 
   // Requires the bucket's lock.
   void SetBacklog(std::size_t byte_count);
+  // Returns the credit that is left for the limiter with a weight. Requires the bucket's lock.
+  [[nodiscard]] double GetReservedCredit() const;
   // Returns the credit that the next frame waits for. Requires the bucket's lock.
   [[nodiscard]] double GetRequiredCredit(Duration batch_time) const;
 
   std::shared_ptr<Bucket> bucket_ = std::make_shared<Bucket>();
   std::size_t backlog_bytes_ = 0;
   bool is_urgent_ = false;
+  int weight_ = 0;
+  bool has_weighted_backlog_ = false;
 };
 
 }  // namespace hulmesh

@@ -1,6 +1,5 @@
 #include "io/rate_limiter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -102,17 +101,50 @@ TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {
   EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 0s), kLargeBacklog);
 }
 
-// An expected failure: JB840.
 TEST(RateLimiterTest, SmallStepGetsAShareBesideTheBacklogOfAnotherThread) {
   RateLimiter node_limiter(kRate, Time{});
   RateLimiter plane_limiter(kRate, Time{});
   plane_limiter.ShareBucket(node_limiter);
+  node_limiter.SetWeight(1);
   std::size_t queued_bytes = 10'000;  // 10 ms of the link.
   for (Time now{}; now < 100ms; now += 100us) {
     SendAllowedBytes(plane_limiter, kLargeBacklog, now);
     queued_bytes -= SendAllowedBytes(node_limiter, queued_bytes, now);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(queued_bytes, 0), "queued_bytes");
+  EXPECT_EQ(queued_bytes, 0);
+}
+
+TEST(RateLimiterTest, WeightDividesTheRateAlthoughTheOtherThreadAsksFirstAndOverdraws) {
+  constexpr std::size_t kBlockBytes = 1500;
+  for (const int weight : {1, 15}) {
+    RateLimiter node_limiter(kRate, Time{});
+    RateLimiter plane_limiter(kRate, Time{});
+    plane_limiter.ShareBucket(node_limiter);
+    node_limiter.SetWeight(weight);
+    double node_bytes = 0;
+    double plane_bytes = 0;
+    for (Time now{}; now < 10s; now += 100us) {
+      if (plane_limiter.GetBudget(kLargeBacklog, now) > 0) {
+        plane_limiter.RecordTransmission(kBlockBytes + 100);
+        plane_bytes += kBlockBytes + 100;
+      }
+      node_bytes += static_cast<double>(SendAllowedBytes(node_limiter, kLargeBacklog, now));
+    }
+    EXPECT_NEAR(node_bytes / plane_bytes, weight, 0.1 * weight);
+    EXPECT_NEAR(node_bytes + plane_bytes, 10 * kRate, 5000);
+  }
+}
+
+TEST(RateLimiterTest, ShareOfAThreadThatDoesNotRunCostsTheOthersNoRate) {
+  RateLimiter node_limiter(kRate, Time{});
+  RateLimiter plane_limiter(kRate, Time{});
+  plane_limiter.ShareBucket(node_limiter);
+  node_limiter.SetWeight(15);
+  std::ignore = node_limiter.GetBudget(kLargeBacklog, Time{});
+  std::size_t plane_bytes = 0;
+  for (Time now{}; now < 10s; now = plane_limiter.GetNextTransmitTime())
+    plane_bytes += SendAllowedBytes(plane_limiter, kLargeBacklog, now);
+  EXPECT_NEAR(plane_bytes, 10 * kRate, 30'000);
 }
 
 }  // namespace

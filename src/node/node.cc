@@ -88,6 +88,10 @@ std::size_t Node::GetQueuedBytes(Port port) const { return parts_->transport.Get
 
 bool Node::HasUrgentRecord(Port port) const { return parts_->transport.HasUrgentRecord(port); }
 
+int Node::GetWireWeight(Port port) const {
+  return parts_->shards.HasPlanes() ? parts_->transport.GetQueue(port).GetTurnWeight() : 0;
+}
+
 Frame Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
   const Frame frame = parts_->transport.FillFrame(port, budget_bytes);
   if (frame.size > 0) parts_->monitor.RecordSend(port, now);
@@ -178,6 +182,7 @@ void Node::HandleOutput(int shard_index, const plane_output::LinkFailed& output)
 }
 
 void Node::HandleOutput(int shard_index, plane_output::Counters counters) {
+  parts_->transport.AddAwaitedPorts(counters.awaited_ports);
   parts_->shards.SetCounters(shard_index, std::move(counters));
   for (Port port = 0; port < kPortCount; ++port) UpdateLinkCapacity(port);
 }

@@ -143,6 +143,7 @@ class Node final : public LinkEndpoint {
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now) override;
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const override;
   [[nodiscard]] bool HasUrgentRecord(Port port) const override;
+  [[nodiscard]] int GetWireWeight(Port port) const override;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now) override;
   void SetCacheBypass(Port port, bool bypasses_cache) override;
   void SendPadding(Port port, std::size_t size) override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <string>
 #include <variant>
 
@@ -115,7 +116,8 @@ struct LinkFailed {
 struct Counters {
   std::array<InterfaceCounters, kPortCount> interfaces{};
   std::size_t open_token_count = 0;
-  std::vector<float> link_weights;  // Only from the root's first plane.
+  std::bitset<kPortCount> awaited_ports;  // As from Transport::TakeAwaitedPorts.
+  std::vector<float> link_weights;        // Only from the root's first plane.
 };
 
 }  // namespace plane_output

@@ -109,7 +109,7 @@ void ShardPlane::ReportState() {
   has_unreported_work_ = shard_.HasStepInFlight();
   next_report_time_ = now_ + Node::kMaxBusyPollInterval;
   output_.emplace_back(plane_output::Counters{
-      interfaces_, shard_.GetOpenTokenCount(),
+      interfaces_, shard_.GetOpenTokenCount(), transport_.TakeAwaitedPorts(),
       is_root_ && shard_index_ == 0 ? router_->GetLinkWeights() : std::vector<float>()});
 }
 

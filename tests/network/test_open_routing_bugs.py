@@ -80,7 +80,7 @@ def test_step_after_an_idle_interval_avoids_a_paused_relay():
     assert measure_step_during_pause(6, False, 0.5) <= MAX_HEDGED_SECONDS
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="NW845", run=False)
+@depends_on_speed
 def test_short_step_of_1000_tokens_avoids_a_paused_relay():
     flags = {"experts": 12, "top_k": 1, "link_rate": "10Gbit", "data_threads": 1}
     with (

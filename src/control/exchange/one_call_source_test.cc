@@ -386,11 +386,19 @@ TEST_F(HedgeTest, TokenWithoutAnotherRouteIsAwaited) {
   ExpectResult({0, 1});
 }
 
+TEST_F(HedgeTest, HedgesCoverEveryTokenInFlight) {
+  StartTokens(1000);
+  SuspectHosts({1});
+  AnswerRequests({7});
+  EXPECT_THAT(machines[0].results[0], SizeIs(1000));
+}
+
 TEST_F(HedgeTest, HedgesStopAtTheBudget) {
   StartTokens(1000);
   SuspectHosts({1});
-  EXPECT_THAT(machines[7].requests,
-              SizeIs(testing::AllOf(testing::Ge(256), testing::Le(256 + 10))));
+  SuspectHosts({7});
+  EXPECT_THAT(machines[1].requests,
+              SizeIs(testing::AllOf(testing::Ge(1000 + 256), testing::Le(1000 + 256 + 10))));
   AnswerRequests({7, 1});
   EXPECT_THAT(machines[0].results[0], SizeIs(1000));
 }

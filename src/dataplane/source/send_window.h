@@ -23,6 +23,7 @@ class SendWindow {
   [[nodiscard]] Calls::iterator AddCall(CallIndex index) { return calls_.insert({index, {}}); }
   void RemoveCall(Calls::iterator call);
   void SetCounts(Calls::iterator call, const TokenCounts& counts);
+  [[nodiscard]] std::size_t GetPendingCount() const { return total_.pending_count; }
 
   // Returns the time from which `call` may add a token to `field`, in a window of at most
   // `max_token_count`, or kNever if that needs an answer first.

@@ -24,9 +24,10 @@ constexpr std::uint32_t kMinWindowTokenCount = 64;
 // A step is long if its links need several round trips of a token.
 constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
-// The hedges of a shard's sources add at most one in this many tokens, after a burst.
+// The hedges of a shard's sources add at most one in this many tokens, after a burst. A step waits
+// for its last token, so a burst covers all that the job has in flight, and this many more.
 constexpr std::uint32_t kTokensPerHedge = 128;
-constexpr std::uint32_t kMaxHedgeBurst = 256;
+constexpr std::size_t kExtraHedgeCount = 256;
 
 }  // namespace
 
@@ -179,10 +180,11 @@ void Source::HandleLinksChanged() {
     ScheduleResend(token_index);
   // The links limit a long step, so hedges after false reports would multiply its time and load.
   if (IsLongStep()) return;
+  const std::size_t max_debt = (window_->GetPendingCount() + kExtraHedgeCount) * kTokensPerHedge;
   const auto is_blocked = [&](const Attempt& attempt) { return IsBlocked(attempt.route); };
   TokenRoute route;
   for (const std::uint32_t token_index : attempts_.ListTokens(is_blocked)) {
-    if (!IsRunning() || context_.hedge_debt >= kMaxHedgeBurst * kTokensPerHedge) return;
+    if (!IsRunning() || context_.hedge_debt >= max_debt) return;
     RouteHedge(token_index, route);
     if (route.refused_slots != 0 || IsBlocked(route)) continue;
     context_.hedge_debt += kTokensPerHedge;

@@ -20,6 +20,9 @@ class LinkEndpoint {
   [[nodiscard]] virtual std::size_t GetQueuedBytes(Port port) const = 0;
   // Returns whether the next frame starts with a record that must not wait for a batch.
   [[nodiscard]] virtual bool HasUrgentRecord(Port port) const = 0;
+  // Returns the share of an emulated wire that the next frame's job gets, as a multiple of that of
+  // all planes. It is 0 for a plane and for a repair, which only compete for the rest.
+  [[nodiscard]] virtual int GetWireWeight(Port /*port*/) const { return 0; }
   // Returns one frame, valid until any endpoint is called on this thread, or none for an empty
   // queue. The frame holds at least one record and exceeds `budget_bytes` by at most one record.
   [[nodiscard]] virtual Frame FillFrame(Port port, std::size_t budget_bytes, Time now) = 0;

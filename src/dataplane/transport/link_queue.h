@@ -89,6 +89,8 @@ class LinkQueue {
   // turn and fewer than `budget_bytes` are moved. Adds their hashes to `checksum`.
   RecordRun PopRun(std::size_t budget_bytes, ChunkedBytes& output, FrameChecksum& checksum);
 
+  // Returns the weight of the job that has the turn, or 0 if no job waits.
+  [[nodiscard]] int GetTurnWeight() const { return turns_.GetWeight(); }
   [[nodiscard]] bool IsEmpty() const { return order_.empty(); }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
   // These two count the dispatch and combine records.

@@ -134,6 +134,8 @@ class Transport {
   [[nodiscard]] std::bitset<kPortCount> TakeAwaitedPorts() {
     return std::exchange(awaited_ports_, {});
   }
+  // Takes those of a plane, whose connections share the links of this transport.
+  void AddAwaitedPorts(std::bitset<kPortCount> ports) { awaited_ports_ |= ports; }
 
   // True if one of the latest kLargeStepRecordCount step records was urgent.
   [[nodiscard]] bool HasUrgentTraffic() const {

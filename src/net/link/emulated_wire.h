@@ -17,8 +17,9 @@ class EmulatedWire final : public LinkChannel {
 
   // As in RateLimiter::ShareBucket.
   void ShareRate(const EmulatedWire& other) { limiter_.ShareBucket(other.limiter_); }
-  // As in RateLimiter::SetUrgent.
+  // These two are as in RateLimiter.
   void SetUrgent(bool is_urgent) { limiter_.SetUrgent(is_urgent); }
+  void SetWeight(int weight) { limiter_.SetWeight(weight); }
   // See link_fault.h. Returns false if the connection has lost bytes and must be replaced.
   [[nodiscard]] bool SetFraction(double fraction, Time now);
   [[nodiscard]] bool IsCut() const { return is_cut_; }

@@ -106,7 +106,10 @@ std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
   if (measurement_.end_time != kNever) AdvanceMeasurement(now);
   std::size_t sent_bytes = 0;
   while (true) {
-    if (wire_ != nullptr) wire_->SetUrgent(endpoint.HasUrgentRecord(port_));
+    if (wire_ != nullptr) {
+      wire_->SetUrgent(endpoint.HasUrgentRecord(port_));
+      wire_->SetWeight(endpoint.GetWireWeight(port_));
+    }
     const std::size_t budget = channel_->GetBudget(GetQueuedBytes(endpoint), now);
     if (budget == 0 || sent_bytes >= kMaxTransmitBytes) break;
     if (padding_bytes_ > 0) QueuePadding(endpoint, budget);

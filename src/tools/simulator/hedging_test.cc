@@ -274,6 +274,25 @@ TEST_F(SingleRankHedgingTest, BackupsAvoidAPausedRelay) {
   EXPECT_LT(MeasureStepsDuringPauses(300ms), 2 * kMaxHedgedStep);
 }
 
+// The rank hosts its expert. Only rows on planes pass machine 11, on their way to the holder 10.
+TEST_F(SingleRankHedgingTest, BackupsOfDataThreadsAvoidAPausedRelay) {
+  const std::vector<MachineId> ranks{7};
+  RandomSetup setup = MakeSingleRankSetup();
+  setup.config.topology = MakeMesh({5, 3, 1});
+  setup.config.expert_count = setup.config.top_k = 1;
+  setup.config.placement = {std::vector<ExpertId>(15, kNoExpert)};
+  setup.config.placement[0][ranks[0]] = 0;
+  setup.config.host_indexes.resize(15);
+  setup.config.host_indexes[4] = setup.config.host_indexes[10] = 1;
+  setup.config.data_thread_count = 2;
+  setup.options.max_inline_batch_bytes = 0;
+  setup.groups = {{MachineSet(ranks)}};
+  setup.processes = {{ranks, 0}};
+  StartRun(std::move(setup));
+  PauseTarget(500ms, 11);
+  EXPECT_LT(GetLongestStep(), 2 * kMaxHedgedStep);
+}
+
 TEST_F(SingleRankHedgingTest, IdleTimeBetweenStepsDoesNotDelayHedges) {
   RandomSetup setup = MakeSingleRankSetup();
   setup.max_token_count = 8;
