@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFailureDomainTimeout = std::chrono::seconds(10);
 // The inquiries about slow calls wait for this many times the time in which answers have arrived.
 constexpr int kSlowInquiryPeriodRatio = 5;
+// They run together only while they have at most this many answers in all, or else one at a time.
+constexpr int kMaxSlowAnswerCount = 256;
 // A longer gap before an answer is a pause or a long path, and no time on a link.
 constexpr Duration kMaxAnswerTime = std::chrono::milliseconds(200);
 
@@ -148,15 +150,39 @@ void CallCoordinator::StartInquiry(const CallId& id, std::uint32_t version, Pend
 }
 
 void CallCoordinator::PollSlowInquiry(const Job& job, PendingCall& call) {
-  if (call.next_slow_inquiry_time == kNever) return;
-  const Time start_time = std::max(call.next_slow_inquiry_time, slow_inquiry_resume_time_);
-  if (now_ < start_time) return ScheduleJob(job.id, start_time);
-  call.slow_inquiry_time = now_;
-  const Time next_time = now_ + kSlowCallInterval;
-  call.next_slow_inquiry_time = next_time < call.slow_report_end ? next_time : kNever;
-  StartInquiry({job.id, job.next_index}, job.version, call, InquiryReason::kSlow,
-               call.slow_inquiry_timeout);
-  ScheduleJob(job.id, call.inquiry.value().deadline);
+  if (call.next_slow_inquiry_time == kNever || call.is_slow_inquiry_queued) return;
+  if (now_ < call.next_slow_inquiry_time) return ScheduleJob(job.id, call.next_slow_inquiry_time);
+  call.is_slow_inquiry_queued = true;
+  queued_slow_calls_.push_back({job.id, job.next_index});
+}
+
+CallCoordinator::PendingCall* CallCoordinator::FindNextCall(const CallId& id) {
+  const Job* job = proposal_.GetState().jobs.FindJob(id.job);
+  return job == nullptr || job->next_index != id.index ? nullptr
+                                                       : &GetReports(*job).calls[id.index];
+}
+
+void CallCoordinator::StartSlowInquiries() {
+  std::erase_if(inquired_slow_calls_, [&](const CallId& id) {
+    const PendingCall* call = FindNextCall(id);
+    return call == nullptr || !call->inquiry;
+  });
+  const int max_count = std::max(1, kMaxSlowAnswerCount / proposal_.GetState().members.GetCount());
+  while (!queued_slow_calls_.empty() && std::ssize(inquired_slow_calls_) < max_count) {
+    const CallId id = queued_slow_calls_.front();
+    if (now_ < slow_inquiry_resume_time_) return ScheduleJob(id.job, slow_inquiry_resume_time_);
+    queued_slow_calls_.pop_front();
+    PendingCall* call = FindNextCall(id);
+    if (call == nullptr || !std::exchange(call->is_slow_inquiry_queued, false) || call->inquiry)
+      continue;
+    call->slow_inquiry_time = now_;
+    const Time next_time = now_ + kSlowCallInterval;
+    call->next_slow_inquiry_time = next_time < call->slow_report_end ? next_time : kNever;
+    StartInquiry(id, reports_.at(id.job).version, *call, InquiryReason::kSlow,
+                 call->slow_inquiry_timeout);
+    ScheduleJob(id.job, call->inquiry.value().deadline);
+    inquired_slow_calls_.push_back(id);
+  }
 }
 
 void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progress) {
@@ -185,6 +211,7 @@ void CallCoordinator::ProposeEntries(std::set<JobId> changed_jobs) {
     while (jobs.FindJob(id) != nullptr && ProposeNextEntry(*jobs.FindJob(id))) continue;
     if (jobs.FindJob(id) == nullptr) reports_.erase(id);
   }
+  StartSlowInquiries();
 }
 
 bool CallCoordinator::ProposeNextEntry(const Job& job) {

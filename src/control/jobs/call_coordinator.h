@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -57,6 +58,7 @@ class CallCoordinator {
     Time next_slow_inquiry_time = kNever;
     Time slow_report_end{};  // By which a rank reports the call again, if it is still slow.
     Duration slow_inquiry_timeout{};
+    bool is_slow_inquiry_queued = false;
     std::string awaited;
     MachineSet late_workers;
   };
@@ -97,8 +99,12 @@ class CallCoordinator {
   void ScheduleJob(JobId job, Time time);
   void StartInquiry(const CallId& id, std::uint32_t version, PendingCall& call,
                     InquiryReason reason, Duration timeout);
-  // Starts or schedules the next inquiry about a slow call that has none.
+  // Queues or schedules the next inquiry about a slow call that has none.
   void PollSlowInquiry(const Job& job, PendingCall& call);
+  // Starts the queued ones in order, as far as their answers leave the links to the tokens.
+  void StartSlowInquiries();
+  // Returns nullptr unless `id` is the next call of its job.
+  [[nodiscard]] PendingCall* FindNextCall(const CallId& id);
 
   const ClusterConfig& config_;
   LogProposal& proposal_;
@@ -110,6 +116,8 @@ class CallCoordinator {
   std::vector<std::pair<CallId, Time>> committing_calls_;  // Its calls, with their submissions.
   Time inquiry_activity_time_{};  // Of the latest inquiry or answer, of any call.
   Time slow_inquiry_resume_time_{};
+  std::deque<CallId> queued_slow_calls_;
+  std::vector<CallId> inquired_slow_calls_;
   std::set<JobId> changed_jobs_;
   std::map<JobId, Time> deadlines_;
 };

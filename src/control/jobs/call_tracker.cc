@@ -247,12 +247,17 @@ void CallTracker::Poll() {
     call.slow_time =
         now_ + (job_calls.calls.empty() ? kSlowCallInterval
                                         : GetSlowReportInterval(now_ - call.submission_time));
-    outbox_.to_root.emplace_back(InquiryRequest{
+    const InquiryRequest request{
         {id, jobs_.FindJob(id)->next_index},
         jobs_.FindJob(id)->version,
         is_expired ? expiry : InquiryReason::kSlow,
         ConvertToMicroseconds(call.inquiry_timeout),
-        static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))});
+        static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))};
+    if (is_expired) {
+      outbox_.to_root.emplace_back(request);
+    } else {
+      outbox_.slow_call_reports.push_back(request);
+    }
   }
   changed_jobs_.clear();
 }

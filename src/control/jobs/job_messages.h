@@ -103,8 +103,8 @@ inline constexpr Duration kInquiryTimeout = std::chrono::seconds(1);
 inline constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
 // The least time between two inquiries about a slow call.
 inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
-// The time until a node reports a call of this `age` as slow again. All ranks do so with priority
-// over the call's tokens, so a fixed interval would starve a slow link.
+// The time until a node reports a call of this `age` as slow again. All jobs do so with priority
+// over the calls' tokens, so a fixed interval would starve a slow link.
 [[nodiscard]] constexpr Duration GetSlowReportInterval(Duration age) {
   return std::max(age, kSlowCallInterval);
 }
@@ -121,7 +121,7 @@ enum class InquiryReason : std::uint8_t {
   kExpired,      // The call fails.
 };
 
-// To the root: find out what the job's next call waits for.
+// To the root: find out what the job's next call waits for. Those with kSlow go up the commit tree.
 struct InquiryRequest {
   CallId call;
   std::uint32_t version = 0;
@@ -269,6 +269,7 @@ using JobMessage =
 struct JobOutbox {
   std::vector<CallReport> own_reports;
   std::vector<CommitRequest> commit_requests;
+  std::vector<InquiryRequest> slow_call_reports;
   std::vector<JobMessage> to_root;
   std::vector<Broadcast::Content> to_members;
   std::optional<StepSummary> summary;  // From the root to all members, down the epoch's tree.

@@ -78,6 +78,10 @@ void JobService::HandleMessages(std::optional<Port> port, MachineId sender, Byte
 
 void JobService::HandleMessage(ReceivedMessage received) {
   if (!std::holds_alternative<UsageReport>(received.message)) ++message_count_;
+  if (const auto* request = std::get_if<InquiryRequest>(&received.message);
+      request != nullptr && request->reason == InquiryReason::kSlow) {
+    return aggregator_.AddSlowCallReport(*request, now_);
+  }
   const auto handle = [&]<typename Message>(Message& content) {
     if constexpr (std::is_same_v<Message, CallReport>) {
       if (!received.port) throw CorruptData("a report has come by unicast");
@@ -162,6 +166,8 @@ void JobService::SendReports() {
   outbox_.own_reports.clear();
   for (const CommitRequest& request : std::exchange(outbox_.commit_requests, {}))
     aggregator_.AddRequest(request);
+  for (const InquiryRequest& report : std::exchange(outbox_.slow_call_reports, {}))
+    aggregator_.AddSlowCallReport(report, now_);
   const std::vector<JobMessage> messages = aggregator_.TakeMessages();
   RootRole* root = FindRootRole();
   if (root == nullptr) {
@@ -172,6 +178,8 @@ void JobService::SendReports() {
   for (const JobMessage& message : messages) {
     if (const auto* report = std::get_if<CallReport>(&message)) {
       root->HandleMessage(state_.machine, *report);
+    } else if (const auto* request = std::get_if<InquiryRequest>(&message)) {
+      root->HandleMessage(state_.machine, *request);
     } else {
       root->HandleMessage(state_.machine, std::get<CommitRequest>(message));
     }

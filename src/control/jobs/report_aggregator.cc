@@ -78,6 +78,15 @@ void ReportAggregator::AddRequest(const CommitRequest& request) {
   messages_.emplace_back(latest = request);
 }
 
+void ReportAggregator::AddSlowCallReport(const InquiryRequest& report, Time now) {
+  if (IsObsolete(report.call, report.version)) return;
+  SlowCall& call = slow_calls_[report.call];
+  if (now < call.repeat_time && report.version <= call.report.version) return;
+  call = {report,
+          now + GetSlowReportInterval(std::chrono::milliseconds(report.age_milliseconds)) / 2};
+  messages_.emplace_back(report);
+}
+
 void ReportAggregator::SetTree(const CommitTree& tree, Time now) {
   if (tree == tree_) return;
   tree_ = tree;
@@ -89,6 +98,7 @@ void ReportAggregator::SetTree(const CommitTree& tree, Time now) {
     }
   }
   for (const auto& [job, request] : requests_) messages_.emplace_back(request);
+  for (const auto& [id, call] : slow_calls_) messages_.emplace_back(call.report);
 }
 
 void ReportAggregator::HandleRegistryChanged(Time now) {
@@ -100,6 +110,9 @@ void ReportAggregator::HandleRegistryChanged(Time now) {
   std::erase_if(requests_, [&](const auto& entry) {
     return IsObsolete(entry.second.call, entry.second.version);
   });
+  std::erase_if(slow_calls_, [&](const auto& entry) {
+    return IsObsolete(entry.first, entry.second.report.version);
+  });
   for (Contribution& contribution : std::exchange(early_contributions_, {}))
     AddContribution(std::move(contribution), now);
 }
@@ -108,6 +121,7 @@ void ReportAggregator::HandleEpochEnd() {
   calls_.clear();
   early_contributions_.clear();
   requests_.clear();
+  slow_calls_.clear();
   messages_.clear();
 }
 

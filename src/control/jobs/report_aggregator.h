@@ -24,6 +24,8 @@ class ReportAggregator {
   // Replaces the earlier report of `port` on the same call. Throws CorruptData.
   void AddReport(Port port, CallReport report, Time now);
   void AddRequest(const CommitRequest& request);
+  // Passes on at most two for each call in a GetSlowReportInterval, however many ranks send one.
+  void AddSlowCallReport(const InquiryRequest& report, Time now);
   void SetTree(const CommitTree& tree, Time now);
   // Drops what concerns decided calls and earlier versions.
   void HandleRegistryChanged(Time now);
@@ -52,6 +54,11 @@ class ReportAggregator {
     std::array<PendingReport, kReportKindCount> reports;
   };
 
+  struct SlowCall {
+    InquiryRequest report;
+    Time repeat_time{};  // Before it, further reports of the call tell the root nothing new.
+  };
+
   [[nodiscard]] bool IsObsolete(const CallId& call, std::uint32_t version) const;
   void AddContribution(Contribution contribution, Time now);
   void SendIfComplete(const PendingCall& call, PendingReport& pending, Time now);
@@ -64,6 +71,7 @@ class ReportAggregator {
   // Those of versions that this machine's log lacks, since their senders had another parent.
   std::vector<Contribution> early_contributions_;
   std::map<JobId, CommitRequest> requests_;  // The latest of each job.
+  std::map<CallId, SlowCall> slow_calls_;
   std::vector<JobMessage> messages_;
 };
 

@@ -60,6 +60,20 @@ TEST_F(CommitTreeTest, CountsARankOnceThatHasReportedThroughTwoChildren) {
   EXPECT_EQ(TakeTokenCounts(), std::vector<std::uint64_t>{4});
 }
 
+TEST_F(CommitTreeTest, PassesOnOneReportOfASlowCallForAllRanks) {
+  const auto count_forwarded_reports = [&](int age_seconds) {
+    const InquiryRequest report{{kJob, 0}, 1, InquiryReason::kSlow, 1000, 1000U * age_seconds};
+    for (int rank = 0; rank < 4; ++rank) {
+      aggregator_.AddSlowCallReport(report, Time{} + std::chrono::seconds(age_seconds) +
+                                                std::chrono::milliseconds(100 * rank));
+    }
+    return aggregator_.TakeMessages().size();
+  };
+  for (const int age_seconds : {3, 6, 12, 24}) EXPECT_EQ(count_forwarded_reports(age_seconds), 1);
+  SetTree(4, {1, 2}, {3});
+  EXPECT_EQ(aggregator_.TakeMessages().size(), 1);
+}
+
 TEST_F(CommitTreeTest, RepeatsAReportForANewParentOrSubtree) {
   AddReport(ReportAggregator::kLocalPort, {0});
   AddReport(0, {1, 2});

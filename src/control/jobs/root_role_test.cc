@@ -373,6 +373,37 @@ TEST_F(SlowInquiryTest, AnswersTakeAFifthOfASlowLinksTime) {
   EXPECT_EQ(CountInquiries(std::chrono::seconds(2)), 6);
 }
 
+TEST_F(SlowInquiryTest, ManyJobsTakeTurnsWithABoundedNumberOfAnswers) {
+  constexpr int kJobCount = 200;
+  for (int index = 0; index < kJobCount; ++index) {
+    Attach attach = MakeAttach(100 + index, 0);
+    attach.group += index;
+    attach.client.serves_experts = false;
+    SendAttach(attach);
+  }
+  ASSERT_EQ(std::ranges::distance(registry_.jobs.GetJobs()), kJobCount);
+  outbox_ = {};
+  for (const Job& job : registry_.jobs.GetJobs()) {
+    root_->HandleMessage(
+        0, InquiryRequest{{job.id, 0}, job.version, InquiryReason::kSlow, 1'000'000, 60'000});
+  }
+  std::vector<JobId> inquired_jobs;
+  for (int round = 0; round < 100 && std::ssize(inquired_jobs) < kJobCount; ++round) {
+    now_ += std::chrono::seconds(1);
+    EXPECT_TRUE(RecordEntries().empty());
+    const std::vector broadcasts = std::exchange(outbox_.to_members, {});
+    EXPECT_LE(broadcasts.size() * kMachineCount, 256);
+    for (const Broadcast::Content& content : broadcasts) {
+      const auto& inquiry = std::get<Inquiry>(content);
+      inquired_jobs.push_back(inquiry.call.job);
+      for (MachineId machine = 0; machine < kMachineCount; ++machine)
+        root_->HandleMessage(machine, CallProgress{inquiry.call, inquiry.version});
+    }
+  }
+  inquired_jobs.resize(kJobCount);
+  EXPECT_EQ(std::set(inquired_jobs.begin(), inquired_jobs.end()).size(), kJobCount);
+}
+
 TEST_F(RootRoleTest, KeepsTheCodeOfAJoinOrOwnerChangeUntilTheJobResumes) {
   const JobId job = StartJob();
   for (const FailureCode code : {FailureCode::kOwnerChange, FailureCode::kJoin}) {
