@@ -220,7 +220,7 @@ struct HostAnswer {
   HULMESH_FIELDS(inquiry, has_open_requests)
 };
 
-// To the root: `resource` was busy for most of the `interval` that has just ended.
+// Up the commit tree: `resource` was busy for most of the `interval` that has just ended.
 struct UsageReport {
   BusyResource resource;
   Microseconds interval = 0;

@@ -103,7 +103,7 @@ void JobService::HandleMessage(ReceivedMessage received) {
                          std::is_same_v<Message, HostAnswer>) {
       non_durable_calls_.HandleMessage(received.sender, content);
     } else if constexpr (std::is_same_v<Message, UsageReport>) {
-      usage_.AddReport(content, now_);
+      HandleUsageReport(content);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
       sessions_.HandleAttachResponse(content);
     } else if (RootRole* root = FindRootRole()) {
@@ -143,8 +143,16 @@ void JobService::ReportUsage() {
   const std::optional<UsageReport> report = usage_.EndInterval(exchange_.ReadCounters(), now_);
   if (report && !exchange_.HasActiveSource() &&
       (report->resource.kind == ResourceKind::kWorker || exchange_.HasStepInFlight())) {
-    outbox_.to_root.emplace_back(*report);
+    HandleUsageReport(*report);
   }
+}
+
+void JobService::HandleUsageReport(const UsageReport& report) {
+  if (state_.IsRoot()) return usage_.AddReport(report, now_);
+  if (!usage_.AdmitReport(report, now_)) return;
+  SendBatches({report}, [&](ByteView batch) {
+    transport_.SendToNeighbor(state_.commit_tree.parent_port.value(), batch, false);
+  });
 }
 
 void JobService::AnswerInquiry(const Inquiry& inquiry) {

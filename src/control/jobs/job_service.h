@@ -70,6 +70,7 @@ class JobService {
   void AnswerInquiry(const Inquiry& inquiry);
   void SendReports();
   void ReportUsage();
+  void HandleUsageReport(const UsageReport& report);
   // Returns nullptr unless this machine is the serving root.
   [[nodiscard]] RootRole* FindRootRole();
 

@@ -1,8 +1,10 @@
 #include "control/jobs/report_aggregator.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "control/jobs/broadcast_log.h"
+#include "control/jobs/usage_monitor.h"
 
 namespace hulmesh {
 namespace {
@@ -72,6 +74,20 @@ TEST_F(CommitTreeTest, PassesOnOneReportOfASlowCallForAllRanks) {
   for (const int age_seconds : {3, 6, 12, 24}) EXPECT_EQ(count_forwarded_reports(age_seconds), 1);
   SetTree(4, {1, 2}, {3});
   EXPECT_EQ(aggregator_.TakeMessages().size(), 1);
+}
+
+TEST(UsageMonitorTest, PassesOnFewReportsOfManyBusyMachinesAndOneNearTheBusiest) {
+  UsageMonitor monitor(0);
+  for (const Time now : {Time{} + UsageMonitor::kInterval, Time{} + 2 * UsageMonitor::kInterval}) {
+    std::vector<Microseconds> admitted_times;
+    for (MachineId machine = 0; machine <= 500; ++machine) {
+      const Microseconds busy_time = 500 + machine;
+      if (monitor.AdmitReport({{busy_time, machine, ResourceKind::kWorker}, 1000}, now))
+        admitted_times.push_back(busy_time);
+    }
+    ASSERT_THAT(admitted_times.size(), testing::AllOf(testing::Ge(8), testing::Le(18)));
+    EXPECT_GE(admitted_times.back(), 950);
+  }
 }
 
 TEST_F(CommitTreeTest, RepeatsAReportForANewParentOrSubtree) {

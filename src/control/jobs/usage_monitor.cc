@@ -9,6 +9,9 @@ namespace {
 using std::chrono::microseconds;
 
 constexpr std::size_t kMaxReportCount = 1024;
+// After this many reports in an interval, another needs a share that is higher by the margin.
+constexpr int kMaxUnfilteredReportCount = 8;
+constexpr double kShareMargin = 0.05;
 
 }  // namespace
 
@@ -18,6 +21,20 @@ std::optional<UsageReport> UsageMonitor::EndInterval(const ResourceCounters& cou
       counters.FindBusiest(machine_, std::exchange(start_counters_, counters), interval),
       ConvertToMicroseconds(interval)};
   return report.resource.time >= report.interval / 2 ? std::optional(report) : std::nullopt;
+}
+
+bool UsageMonitor::AdmitReport(const UsageReport& report, Time now) {
+  if (now >= admission_start_time_ + kInterval) {
+    admission_start_time_ = now;
+    admitted_count_ = 0;
+    max_admitted_share_ = 0;
+  }
+  const double share = std::min(report.resource.time / std::max<double>(report.interval, 1), 1.0);
+  if (admitted_count_ >= kMaxUnfilteredReportCount && share < max_admitted_share_ + kShareMargin)
+    return false;
+  ++admitted_count_;
+  max_admitted_share_ = std::max(max_admitted_share_, share);
+  return true;
 }
 
 void UsageMonitor::AddReport(const UsageReport& report, Time now) {

@@ -19,6 +19,10 @@ class UsageMonitor {
   // Returns a report for the root if a resource was busy for half of the interval.
   [[nodiscard]] std::optional<UsageReport> EndInterval(const ResourceCounters& counters, Time now);
 
+  // Returns whether a report of this machine or its subtree goes on to its parent. Few do in each
+  // interval, however many machines are busy, and one of them is nearly the busiest.
+  [[nodiscard]] bool AdmitReport(const UsageReport& report, Time now);
+
   // These two are for the root. The phases of `timing` end at `now`.
   void AddReport(const UsageReport& report, Time now);
   void AddBusiestResource(StepTiming& timing, Time now);
@@ -27,6 +31,10 @@ class UsageMonitor {
   const MachineId machine_;
   Time start_time_{};
   ResourceCounters start_counters_;
+  // Of the reports that AdmitReport has accepted since `admission_start_time_`.
+  Time admission_start_time_{};
+  int admitted_count_ = 0;
+  double max_admitted_share_ = 0;
   Time long_step_end_time_{};  // Of the latest one that has lasted for an interval.
   std::deque<std::pair<Time, UsageReport>> reports_;  // With their arrival times.
 };
