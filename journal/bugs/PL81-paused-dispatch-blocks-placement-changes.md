@@ -1,4 +1,4 @@
-# PL81: a paused process with an open dispatch blocks every later placement change (partly open)
+# PL81: a paused process with an open dispatch blocks every later placement change
 
 ## Found by
 
@@ -24,17 +24,14 @@ The first fix ended a node's checks at its own combine, so a paused peer without
 
 Sparing the step while only live ranks report an open combine blocked the Retire again: a paused rank that has received no rows reports none.
 
-## Rejected alternative
+## Repairs
 
-Retiring at the barrier. `drain` relies on Retire to keep a machine until its combine, and only `drop_fn` waits for open handles: the next `placement_fn` call could replace weights that are in use.
-
-A second change while one placement still retires. A worker would hold the experts of three placements, which its `expert_slot_count` is not sized for, and a snapshot of the registry has room for two.
+Repairs still waited for a live client's handle, 10 minutes for a blocked `load_fn`, and 10 s for a worker that was paused in its load. A repair now [overlaps a retirement, and replaces a blocked preparation](../overlapping-repairs.md).
 
 ## Remaining waits
 
-A change still waits for a live client's open handle, since it must fail no step. So it does for a paused client that is no worker and has no peers: that sends no heartbeats, and cannot be told from a slow one.
-A `load_fn` that blocks delays the rebalancer for 10 minutes. The status reports all three.
-A worker that is paused while it gains experts delays repairs until it has been silent for 10 s. Abandoning that change at once would discard the other workers' loads after each short pause.
+A repair waits if no worker has a free slot beside the experts of the open handles, since those weights are in use. It waits for an explicit placement until that request's timeout, and `place --exclude-dead` for any load.
+A change that ends no refusal waits as before. The status reports these waits.
 
 ## Cost
 
@@ -42,4 +39,4 @@ A pause after the dispatch's `timeout` can fail a step that would have committed
 
 ## Test
 
-`tests/placement/test_placement_open_dispatch.py`, where the repairs beside a live client's open handle and beside a paused load are expected failures, and `RootRoleTest.FailureOfAPolledCallNamesThePausedRank`.
+`tests/placement/test_placement_open_dispatch.py`, the tests of `PlacementChangeTest` and `RebalancerTest` whose names begin with `Repair`, and `RootRoleTest.FailureOfAPolledCallNamesThePausedRank`.

@@ -16,10 +16,13 @@ The fix of [PL888](PL888-recovered-workers-lose-their-experts.md) marked an expe
 
 When an outage ends, the worker [probes](../worker-state.md#probes) each expert that has failed in it, and only those that fail again are marked.
 
+That left 64 to 128 moves in 6 of 8 further runs of this case and PL888's, and the old code moved experts in 7 of 8: the workers begin and cease to fail up to two steps apart, and the rebalancer emptied the late ones.
+It now waits until others have served without a failing worker for two steps and a second. Eight runs then moved nothing.
+
 ## Cost
 
-The probes compute up to one pass, in turns with the batches. The worker counts as failing until they have ended.
+The probes compute up to one pass, in turns with the batches. The worker counts as failing until they have ended. A single failing worker is replaced two steps and a second later.
 
 ## Test
 
-`test_intermittent_outage_of_a_worker_marks_no_expert` in `tests/client/test_failing_replicas.py`.
+`test_intermittent_outage_of_a_worker_marks_no_expert` in `tests/client/test_failing_replicas.py`, and `RebalancerTest.OutageThatWorkersNoticeAStepApartMovesNothing`.

@@ -13,7 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Timeout kStatusTimeout{2};
+// It doubles with each attempt, since the root may be several long round trips away.
+constexpr Timeout kMinStatusTimeout{2};
+constexpr Timeout kMaxStatusTimeout{16};
 
 struct DownArguments {
   std::filesystem::path state_directory;
@@ -38,8 +40,10 @@ void PrepareStop(const StateDirectory& state_directory, const DownArguments& arg
   const Time start = ReadClock();
   Snapshot snapshot;
   std::vector<std::string> effects;
+  Timeout timeout = kMinStatusTimeout;
   RetryUntil(kNever, [&] {
-    snapshot = TakeSnapshot(state_directory, kStatusTimeout);
+    snapshot = TakeSnapshot(state_directory, timeout);
+    timeout = std::min(2 * timeout, kMaxStatusTimeout);
     effects = ListStopEffects(snapshot, requires_safety && arguments.removes_files);
     return !requires_safety || effects.empty() || ReadClock() >= start + GetRetryTimeout(snapshot);
   });

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "control/rebalancer/blocked_change.h"
 #include "control/rebalancer/layer_planning.h"
 #include "operations/monitor/diagnosis.h"
 #include "placer/host_lists.h"
@@ -145,6 +146,17 @@ MachineSet ListProbedHosts(const PlacementState& state, const PlacementRows& row
   return hosts;
 }
 
+bool IsRepair(const PlacementState& state, const PlacementRows& rows) {
+  const ClusterConfig& config = state.config;
+  const auto count_experts = [&](const PlacementRows& each) {
+    return CountUnservedExperts(
+        Placement(each, config.GetMachineCount(), config.expert_count, config.layer_count),
+        config.layer_count, state.serving_hosts, state.ListHostGroups({}),
+        state.status.failing_replicas);
+  };
+  return count_experts(rows) < count_experts(config.placement);
+}
+
 // The consecutive changes of one command.
 struct AppliedChanges {
   PlacementRows initial_rows;
@@ -162,7 +174,7 @@ void ApplyChanges(internal::ClusterRequests& requests, const ClusterConfig& conf
     const PlacementRows rows = PlanFirstChange(state, target);
     std::exception_ptr error;
     try {
-      if (requests.ApplyPlacement(rows, limits, state.basis, is_for_drain)) {
+      if (requests.ApplyPlacement(rows, limits, state.basis, is_for_drain, IsRepair(state, rows))) {
         if (rows == target) return;
         if (!changes || changes->latest_rows != state.config.placement)
           changes = {state.config.placement};

@@ -192,6 +192,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .has_failing_experts =
               exchange.IsWorkerFailing() || node_.jobs.GetSessions().HasClientWithoutModel(),
           .has_probation_worker = exchange.IsWorkerOnProbation(),
+          .has_abandoned_load = exchange.HasAbandonedLoad(),
           .failing_experts = exchange.ListFailingExperts(),
           .has_full_disk = node_.store->GetDiskHealth().IsFull(),
           .has_stalled_disk = node_.store->GetDiskHealth().IsHung(),
@@ -263,6 +264,10 @@ void RebalancerAdapter::RunInBackground(std::function<void()> task) {
 
 void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
   node_.control.ForwardToRoot(kRebalancerConnection, EncodeClientMessage(request));
+}
+
+std::optional<PlacementWait> RebalancerAdapter::FindPlacementWait() const {
+  return node_.control.FindPlacementWait();
 }
 
 std::vector<HostGroup> RebalancerAdapter::ListTwoCallRanks() const {

@@ -80,6 +80,7 @@ class RebalancerAdapter final : public RebalancerEnvironment {
   explicit RebalancerAdapter(NodeComponents& node) : node_(node) {}
   void RunInBackground(std::function<void()> task) override;
   void RequestPlacement(const ApplyPlacementRequest& request) override;
+  [[nodiscard]] std::optional<PlacementWait> FindPlacementWait() const override;
   [[nodiscard]] std::vector<HostGroup> ListTwoCallRanks() const override;
   void Log(LogLevel level, std::string_view message) override;
 

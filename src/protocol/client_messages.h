@@ -614,7 +614,12 @@ struct ApplyPlacementRequest {
   // kOutdatedBasisError if that state has changed, and takes no expert's last serving host.
   std::optional<PlacementBasis> basis;
   bool is_for_drain = false;  // Computed by `drain` or `undrain`.
-  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_for_drain)
+  // It ends refusals, so it does not wait for a retirement if the workers have the slots.
+  bool is_repair = false;
+  // If this request's placement is being prepared, it fails with kOutdatedBasisError.
+  std::optional<std::uint64_t> preempted_request_id;
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_for_drain, is_repair,
+                 preempted_request_id)
 };
 
 inline constexpr const char* kOutdatedBasisError =

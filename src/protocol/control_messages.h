@@ -57,6 +57,7 @@ struct LinkState {
   bool has_unresponsive_worker = false;  // Its reply is overdue. It only steers tokens.
   bool has_failing_experts = false;      // Its worker keeps raising, or a client has no model.
   bool has_probation_worker = false;     // It is failing, but may get further replicas as a trial.
+  bool has_abandoned_load = false;       // Its worker is still in a load for an abandoned change.
   bool has_full_disk = false;            // It has refused a copy, and still lacks the space.
   bool has_stalled_disk = false;         // A sync of results has not ended for seconds.
   std::uint8_t silent_ports = 0;         // Bit p: the link of port p is down because it was silent.
@@ -86,7 +87,8 @@ struct LinkState {
                  has_full_disk, has_stalled_disk, silent_ports, exited_ports, suspected_ports,
                  held_down_ports, probation_ports, unresponsive_ports, slow_backlog_ports,
                  capacities, forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
-                 has_probation_worker, failing_experts, delayed_ports, backlog_rates)
+                 has_probation_worker, has_abandoned_load, failing_experts, delayed_ports,
+                 backlog_rates)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

@@ -1,6 +1,7 @@
 """A worker that raises for only some of its experts counts as no host of those (PL660)."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from faulty_workers import (
     FAULTY_RANK,
     LOAD_OPTIONS,
     FaultyExpert,
+    cause_hidden_fault,
     exchange_and_check,
     start_workers,
     wait_for_absent_workers,
@@ -210,16 +212,18 @@ def test_drain_returns_an_expert_to_a_worker_that_passes_its_probe(run_hulmesh, 
 
 @pytest.mark.parametrize("is_whole_worker", [False, True])
 def test_undrain_restores_the_placement_of_a_repaired_worker(run_hulmesh, is_whole_worker):
-    with start_workers() as (cluster, _, function), cluster.connect() as client:
+    with start_workers() as (cluster, _, function), cluster.connect() as client:  # PL1053
         expected = list_expert_sets(client)
-        make_replica_fail(cluster, client, function)
-        function.fault = "raise" if is_whole_worker else None
 
         def list_absent_workers():
             client.exchange(make_batches(client, 64), allow_refused=True)
             return cluster.get_status()["absent_workers"]
 
-        wait_until(lambda: bool(list_absent_workers()) == is_whole_worker)
+        if is_whole_worker:
+            function.fault = "raise"
+            wait_until(list_absent_workers)
+        else:
+            make_replica_fail(cluster, client, function)
         arguments = ("--state-dir", cluster.state_dir, f"--machines={FAULTY_RANK}")
         run_hulmesh("drain", *arguments)
         function.recover()
@@ -229,7 +233,7 @@ def test_undrain_restores_the_placement_of_a_repaired_worker(run_hulmesh, is_who
         exchange_and_check(client)
 
 
-def test_restarted_node_knows_the_failing_replicas_without_a_token():
+def test_restarted_node_knows_the_failing_replicas_without_a_token():  # PL1026
     with start_workers(allow_faults=True) as (cluster, _, function), cluster.connect([0]) as client:
         expert = make_replica_fail(cluster, client, function)
         cluster.inject_fault("kill", machine=FAULTY_RANK)
@@ -239,3 +243,15 @@ def test_restarted_node_knows_the_failing_replicas_without_a_token():
         wait_for_absent_workers(cluster, [])
         replica = {"layer": 0, "expert": expert, "machine": FAULTY_RANK}
         assert cluster.get_status()["failing_replicas"] == [replica]
+
+
+def test_restarted_node_does_not_count_a_blocked_worker():  # PL1026
+    with start_workers(allow_faults=True, replicas=2) as (cluster, worker, function):
+        with cluster.connect() as client:
+            cause_hidden_fault(cluster.get_status, worker, function, client, "block")
+        cluster.inject_fault("restart", machine=FAULTY_RANK)
+        wait_for_member_count(cluster, 4)
+        time.sleep(1)  # For the worker's attachment.
+        assert cluster.get_status()["absent_workers"] == [FAULTY_RANK]
+        function.recover()
+        wait_for_absent_workers(cluster, [])

@@ -279,3 +279,17 @@ def test_bench_checks_tokens_and_claims_no_acknowledgement(run_hulmesh, tmp_path
     assert {(step["status"], step["cluster_step"]) for step in report["steps"]} == {
         ("completed", None)
     }
+
+
+@pytest.mark.parametrize("durable", [True, False])
+def test_status_reports_a_job_whose_workers_have_all_changed_their_model(durable):  # OP1024
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        cluster.connect(expert_fn=run_scaling_expert, model_id="old") as worker,
+    ):
+        worker.exchange(make_batches(worker, 8))
+        with cluster.connect([0], model_id="old", durable=durable) as client:
+            client.exchange(make_batches(client, 8))
+            worker.set_model_id("new")
+            wait_until(lambda: cluster.get_status()["unhosted_experts"])
+        wait_until(lambda: not cluster.get_status()["unhosted_experts"])

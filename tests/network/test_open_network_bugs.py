@@ -78,7 +78,7 @@ def test_machine_with_32_data_threads_rejoins_under_packet_loss(run_scenario):
     assert run_scenario(scenarios.restart_machine_with_many_threads_under_loss) == [3, []]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="OP428", run=False)
+@depends_on_speed
 def test_drained_host_six_slow_hops_from_the_root_is_safe_to_stop(run_scenario):
     exit_code, message = run_scenario(scenarios.stop_drained_host_far_from_root)
     assert exit_code == 0, message

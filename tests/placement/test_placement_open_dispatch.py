@@ -12,6 +12,7 @@ from python_support import (
     assert_results_equal,
     combine_slot_terms,
     compute_slot_terms,
+    list_expert_sets,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -39,14 +40,14 @@ with hulmesh.connect(sys.argv[1], [rank], world=range(3), model_id="model") as c
         print(error.reason.name)
 """
 PAUSING_WORKER_SCRIPT = f"""
-import signal, sys
+import os, signal, sys
 sys.path = {sys.path!r}
 import hulmesh
 from python_support import run_scaling_expert
 
 def load_experts(rank, experts):
     if len(experts[0]) > 0:
-        print("loading", flush=True)
+        os.write(1, b"loading\\n")
         signal.raise_signal(signal.SIGSTOP)
 
 with hulmesh.connect(
@@ -140,10 +141,7 @@ def test_status_names_the_worker_whose_load_blocks_a_change(cluster):
         assert list_blocked_changes(cluster) == []
 
 
-@pytest.mark.parametrize(
-    "has_open_handle",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="PL81", strict=True))],
-)
+@pytest.mark.parametrize("has_open_handle", [False, True])  # PL81
 def test_rebalancer_repairs_two_deaths_in_a_row(has_open_handle):
     flags = {"rebalance_slots": 32, "expert_mode": "client", "allow_faults": True}
     with (
@@ -162,14 +160,14 @@ def test_rebalancer_repairs_two_deaths_in_a_row(has_open_handle):
                 wait_for_member_count(cluster, machine)
                 wait_until(
                     lambda: not client.exchange(batches, allow_refused=True)[2].refused.any(),
-                    timeout=10 if has_open_handle else 60,
+                    timeout=60,
                 )
             assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
         finally:
             worker.close(wait=False)
 
 
-@pytest.mark.xfail(reason="PL81", strict=False)
+@pytest.mark.xfail(reason="is fixed, but depends on the host's speed", run=False)
 def test_repair_does_not_wait_for_a_worker_that_is_paused_in_its_load():
     flags = {"experts": 4, "top_k": 2, "rebalance_slots": 4, "expert_mode": "client"}
     with (
@@ -193,3 +191,67 @@ def test_repair_does_not_wait_for_a_worker_that_is_paused_in_its_load():
                 wait_until(lambda: not has_refusals(), timeout=8)
         finally:
             worker.kill()
+
+
+def test_exclude_dead_does_not_wait_for_an_open_handle(run_hulmesh):  # PL81
+    held_experts = [set() for _ in range(4)]
+    options = {
+        "expert_fn": run_scaling_expert,
+        "load_fn": lambda rank, experts: held_experts[rank].update(experts[0]),
+        "drop_fn": lambda rank, experts: held_experts[rank].difference_update(experts[0]),
+    }
+    flags = {"experts": 4, "top_k": 2, "layers": 1, "expert_mode": "client", "allow_faults": True}
+    with (
+        start_small_cluster("2x2x1", placement=PLACEMENTS[0], **flags) as cluster,
+        cluster.connect(expert_slot_count=4, **options) as worker,
+        cluster.connect([2]) as client,
+    ):
+        batches = {0: make_batches(worker, 30)[0]}
+        handle = worker.dispatch(batches)
+        worker.apply_placement([[1, 0, 2, 3]])
+        cluster.inject_fault("kill", machine=3)
+        wait_for_member_count(cluster, 3)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        other_batches = make_batches(client, 30)
+        results = client.exchange(other_batches)
+        assert_results_equal(results, other_batches, expert_fn=run_scaling_expert)
+        assert held_experts[0] >= {0, 1} and held_experts[1] >= {2, 3}
+        assert_results_equal(
+            combine_slot_terms(worker, handle), batches, expert_fn=run_scaling_expert
+        )
+        wait_until(lambda: held_experts[:3] == list_expert_sets(client)[:3])
+
+
+def test_repair_does_not_wait_for_a_blocked_load(run_hulmesh):  # PL81
+    is_armed, is_loading, may_load = threading.Event(), threading.Event(), threading.Event()
+
+    def load_experts(rank, experts):
+        if is_armed.is_set() and rank == 1:
+            is_loading.set()
+            may_load.wait(120)
+
+    flags = {"experts": 3, "top_k": 1, "layers": 1, "expert_mode": "client", "allow_faults": True}
+    options = {"expert_fn": run_scaling_expert, "load_fn": load_experts, "model_id": "model"}
+    with (
+        start_small_cluster(
+            "4x1x1", placement=[0, -1, 1, 2], rebalance_slots=3, **flags
+        ) as cluster,
+        cluster.connect([0, 1], **options),
+        cluster.connect([2], expert_fn=run_scaling_expert, model_id="model"),
+        cluster.connect([3], expert_fn=run_scaling_expert, model_id="model") as worker,
+        cluster.connect([0]) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        is_armed.set()
+        try:
+            drain = executor.submit(
+                run_hulmesh, "drain", "--state-dir", cluster.state_dir, "--machines=2"
+            )
+            assert is_loading.wait(60)
+            worker.close()
+            batches = make_batches(client, 30)
+            wait_until(lambda: not client.exchange(batches, allow_refused=True)[0].refused.any())
+            assert not drain.done()
+        finally:
+            may_load.set()
+        drain.result()

@@ -154,15 +154,18 @@ void ClusterRequests::ChangeSettings(const SettingOverrides& changes, const Requ
 }
 
 bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
-                                     const std::optional<PlacementBasis>& basis,
-                                     bool is_for_drain) {
+                                     const std::optional<PlacementBasis>& basis, bool is_for_drain,
+                                     bool is_repair) {
   std::size_t slot_count = 0;
   for (const std::vector<ExpertId>& row : rows) slot_count += row.size();
   Require(slot_count <= kMaxPlacementSlotCount,
           "placement has {} slots in all rows; the limit for a running cluster is {}", slot_count,
           kMaxPlacementSlotCount);
-  ApplyPlacementRequest request{
-      .request_id = GenerateId(), .rows = rows, .basis = basis, .is_for_drain = is_for_drain};
+  ApplyPlacementRequest request{.request_id = GenerateId(),
+                                .rows = rows,
+                                .basis = basis,
+                                .is_for_drain = is_for_drain,
+                                .is_repair = is_repair};
   RequestReply reply;
   bool is_sent = false;
   try {

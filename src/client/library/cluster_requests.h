@@ -35,7 +35,8 @@ class ClusterRequests {
   [[nodiscard]] DemandStatistics GetDemand(int layer, const RequestLimits& limits);
   // Returns false if `basis` is outdated. Throws as Client::ApplyPlacement does.
   bool ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
-                      const std::optional<PlacementBasis>& basis = {}, bool is_for_drain = false);
+                      const std::optional<PlacementBasis>& basis = {}, bool is_for_drain = false,
+                      bool is_repair = false);
   void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running, and has a call that no machine has in

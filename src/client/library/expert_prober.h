@@ -5,7 +5,7 @@
 
 namespace hulmesh::internal {
 
-// A row for which an expert call has succeeded.
+// A row for which an expert call has succeeded, or any row as long as none has.
 struct ProbeRow {
   std::vector<std::byte> bytes;
   Dtype dtype = Dtype::kBf16;

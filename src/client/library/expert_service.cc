@@ -161,7 +161,9 @@ void ExpertService::RecordFailures(std::size_t rank_index, const Workspace& work
     ++calls.back().row_count;
     const Dtype dtype = ConvertDtype(slots[index].dtype);
     const std::byte* const begin = std::exchange(row, row + group_.settings.GetRowBytes(dtype));
-    if (!calls.back().has_failed && std::exchange(needs_row, false))
+    if (calls.back().has_failed
+            ? index == workspace.slot_indexes.front() && !rank.failures.HasWorkingCall()
+            : std::exchange(needs_row, false))
       rank.probe_row = {{begin, row}, dtype};
   }
   rank.failures.RecordBatch(calls);
@@ -177,7 +179,10 @@ void ExpertService::ReportFailures(std::size_t rank_index) {
   if (rank.failures.HasProbe() && !is_stopped_) {
     rank.is_probing = true;
     probing_ranks_.push_back(rank_index);
-  } else if (!rank.pending_confirmation.empty()) {
+  } else if (!rank.pending_confirmation.empty() &&
+             std::ranges::all_of(rank.running_generations, [&](std::uint64_t generation) {
+               return generation == rank.confirmed_generation;
+             })) {
     connection.SendReplies(rank.confirmed_generation, std::exchange(rank.pending_confirmation, {}));
   }
 }
@@ -412,6 +417,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
     fast_batch_count_ += is_slow ? 0 : 1;
     const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
+    rank.running_generations.push_back(workspace.generation);
     unlock_and_request_thread(is_slow && CanStartCall());
     const Duration duration = RunExperts(group_.ranks[rank_index], workspace);
     leases.clear();
@@ -422,6 +428,9 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       policy_.RecordBytes(get_byte_count(), duration);
       RecordFailures(rank_index, workspace);
     }
+    rank.running_generations.erase(
+        std::ranges::find(rank.running_generations, workspace.generation));
+    if (!rank.pending_confirmation.empty()) ReportFailures(rank_index);
     mean_batch_time_ +=
         (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;
     connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);

@@ -40,7 +40,8 @@ class ExpertService {
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Precedes the drop of the rank's other experts, and the barrier before that.
   void RestrictExperts(std::size_t rank_index, const PlacementRows& experts);
-  // Sends `reply`, the ExpertsLoaded for `experts`, once the node knows which of them are failing.
+  // Sends `reply`, the ExpertsLoaded for `experts`, once the node knows which of them are failing,
+  // and the rank's calls for earlier connections have returned: the node cannot know of those.
   void ConfirmExperts(std::size_t rank_index, std::uint64_t connection_generation,
                       const PlacementRows& experts, Bytes reply);
   // Follows an update of the weights.
@@ -78,7 +79,8 @@ class ExpertService {
     // Of the connection of the latest ConfirmExperts, whose reply may wait for the probes.
     std::uint64_t confirmed_generation = 0;
     Bytes pending_confirmation;
-    bool is_awaited = false;  // A thread waits for more of its requests.
+    std::vector<std::uint64_t> running_generations;  // Of the connection of each running batch.
+    bool is_awaited = false;                         // A thread waits for more of its requests.
   };
 
   struct PendingReport {

@@ -91,8 +91,7 @@ void FailureTracker::SetExperts(const PlacementRows& experts) {
 }
 
 void FailureTracker::AddProbe(const LayerExpert& expert, Failure& failure) {
-  if (working_call_ && IsHeld(expert) && !std::exchange(failure.is_probe_due, true))
-    probes_.push_back(expert);
+  if (IsHeld(expert) && !std::exchange(failure.is_probe_due, true)) probes_.push_back(expert);
 }
 
 void FailureTracker::CancelProbes() {

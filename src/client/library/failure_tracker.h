@@ -24,6 +24,7 @@ class FailureTracker {
   [[nodiscard]] bool IsEmpty() const {
     return failures_.empty() && !IsFailing() && working_call_.has_value();
   }
+  [[nodiscard]] bool HasWorkingCall() const { return working_call_.has_value(); }
   // `calls` is not empty.
   void RecordBatch(std::span<const ExpertCall> calls);
   // The weights have changed. Each expert's next failure makes its probe due.

@@ -14,16 +14,16 @@ const char* GetPrefix(KeySpace space) {
 template <typename Snapshot>
 auto TieTrailingFields(Snapshot& snapshot) {
   auto& registry = snapshot.registry;
-  return std::tie(snapshot.step_times,  // The last one in format version 2.
-                  registry.results.job_absences, registry.results.forgotten_release_end,
-                  registry.jobs.abandoned_calls, registry.retention.member_pins,
-                  registry.jobs.two_call_jobs, registry.results.skipped_steps,
-                  snapshot.unused_weight_states, registry.placements.drained_machines,
-                  registry.placements.last_computed_request,
-                  registry.placements.has_only_drain_changes, registry.static_experts,
-                  registry.repairs, registry.setting_overrides, registry.joined_machines,
-                  registry.jobs.first_starts, registry.jobs.iterations, registry.recovery_position,
-                  registry.jobs.recovered_jobs, registry.placements.stoppable_machines);
+  return std::tie(
+      snapshot.step_times,  // The last one in format version 2.
+      registry.results.job_absences, registry.results.forgotten_release_end,
+      registry.jobs.abandoned_calls, registry.retention.member_pins, registry.jobs.two_call_jobs,
+      registry.results.skipped_steps, snapshot.unused_weight_states,
+      registry.placements.drained_machines, registry.placements.last_computed_request,
+      registry.placements.has_only_drain_changes, registry.static_experts, registry.repairs,
+      registry.setting_overrides, registry.joined_machines, registry.jobs.first_starts,
+      registry.jobs.iterations, registry.recovery_position, registry.jobs.recovered_jobs,
+      registry.placements.stoppable_machines, registry.placements.pinned_experts);
 }
 
 }  // namespace

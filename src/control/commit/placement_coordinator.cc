@@ -5,6 +5,7 @@
 #include "control/commit/placement_staging.h"
 #include "control/registry/attached_hosts.h"
 #include "protocol/limits.h"
+#include "topology/expert_sets.h"
 
 namespace hulmesh {
 namespace {
@@ -87,20 +88,45 @@ void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now
 
   AbandonOutdatedRequests(entries);
 
+  const ClientDescription* const client = fixed_client ? &*fixed_client : nullptr;
   if (is_preparing) {
-    ContinuePreparation(progress, fixed_client ? &*fixed_client : nullptr, now, entries);
+    ContinuePreparation(progress, client, now, entries);
   } else if (!is_stable) {
-    if (progress != nullptr && progress->pending_machines == MachineRanges()) {
-      entries.emplace_back(PlacementRetired{});
-    }
-  } else if (const auto next =
-                 std::ranges::find_if(requests_,
-                                      [&](const Request& request) {
-                                        return deadlines_.contains(request.message.request_id);
-                                      });
-             next != requests_.end()) {
-    BeginChange(next->message, fixed_client ? &*fixed_client : nullptr, entries);
+    ContinueRetirement(progress, client, entries);
+  } else if (const Request* next = FindNextRequest()) {
+    BeginChange(next->message, client, entries);
   }
+}
+
+PlacementCoordinator::Request* PlacementCoordinator::FindNextRequest() {
+  Request* next = nullptr;
+  for (Request& request : requests_) {
+    if (deadlines_.contains(request.message.request_id) &&
+        (next == nullptr || (request.message.is_repair && !next->message.is_repair))) {
+      next = &request;
+    }
+  }
+  return next;
+}
+
+void PlacementCoordinator::ContinueRetirement(const SubtreeReport* progress,
+                                              const ClientDescription* fixed_client,
+                                              std::vector<LogEntry>& entries) {
+  if (progress == nullptr) return;
+  if (progress->pending_machines == MachineRanges()) {
+    entries.emplace_back(PlacementRetired{});
+    return;
+  }
+  Request* const next = FindNextRequest();
+  if (next == nullptr || !next->message.is_repair) return;
+  try {
+    CheckSpareSlots(Placement(next->message.rows, config_.GetMachineCount(), config_.expert_count,
+                              config_.layer_count));
+  } catch (const InvalidArgument&) {
+    next->message.is_repair = false;  // The retirement frees slots.
+    return;
+  }
+  BeginChange(next->message, fixed_client, entries);
 }
 
 void PlacementCoordinator::AbandonOutdatedRequests(std::vector<LogEntry>& entries) {
@@ -134,6 +160,11 @@ void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
           .first->second;
   const bool is_prepared = progress != nullptr && progress->pending_machines == MachineRanges();
   if (!is_prepared) lost_host_time_ = kNever;
+  const auto preempts_preparation = [&](const Request& request) {
+    return request.message.preempted_request_id ==
+               registry_.placements.GetPreparation().request_id &&
+           deadlines_.contains(request.message.request_id);
+  };
   if (fixed_client != nullptr) {
     entries.emplace_back(PlacementAbandoned{request_id, DescribeFixedPlacement(*fixed_client)});
   } else if (progress != nullptr && !progress->error.empty()) {
@@ -141,6 +172,8 @@ void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
     entries.emplace_back(PlacementAbandoned{request_id, progress->error});
   } else if (is_prepared) {
     FinishPreparation(deadline, now, entries);
+  } else if (std::ranges::any_of(requests_, preempts_preparation)) {
+    entries.emplace_back(PlacementAbandoned{request_id, kOutdatedBasisError});
   } else if (now >= deadline) {
     if (progress != nullptr) RecordFailedHosts(progress->pending_machines);
     entries.emplace_back(PlacementAbandoned{
@@ -287,11 +320,13 @@ void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
 }
 
 void PlacementCoordinator::CheckSpareSlots(const Placement& placement) const {
-  const std::array placements{registry_.placements.GetCurrent().placement.get(), &placement};
   for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
     const std::size_t slot_count = registry_.workers.GetWorker(machine).client.expert_slot_count;
     if (slot_count == 0) continue;
-    const PlacementRows rows = ListHostedExperts(placements, machine, config_.GetMachineCount());
+    const PlacementRows rows =
+        CombineExperts(registry_.placements.GetUsedExperts(machine),
+                       ListHostedExperts({{&placement}}, machine, config_.GetMachineCount()),
+                       std::ranges::set_union);
     for (std::size_t layer = 0; layer < rows.size(); ++layer) {
       Require(rows[layer].size() <= slot_count,
               "the worker of rank={} has {} slots, but needs {} in layer={} to load its new "

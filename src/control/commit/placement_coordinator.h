@@ -68,6 +68,10 @@ class PlacementCoordinator {
     MachineSet failed_hosts;
   };
 
+  // Returns the next request that awaits its beginning, a repair first, or nullptr.
+  [[nodiscard]] Request* FindNextRequest();
+  void ContinueRetirement(const SubtreeReport* progress, const ClientDescription* fixed_client,
+                          std::vector<LogEntry>& entries);
   void AbandonOutdatedRequests(std::vector<LogEntry>& entries);
   void RecordFailedHosts(const MachineRanges& hosts);
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
@@ -87,7 +91,7 @@ class PlacementCoordinator {
                                              const MachineSet& failed_hosts) const;
   void BeginChange(const ApplyPlacementRequest& request, const ClientDescription* fixed_client,
                    std::vector<LogEntry>& entries) const;
-  // Throws InvalidArgument if a worker cannot hold the current and the new experts together.
+  // Throws InvalidArgument if a worker cannot hold the used and the new experts together.
   void CheckSpareSlots(const Placement& placement) const;
 
   const ClusterConfig& config_;

@@ -94,6 +94,7 @@ class Exchange {
   // True if the worker is not available only because its expert calls raise.
   [[nodiscard]] bool IsWorkerFailing() const { return worker_.IsWorkerFailing(); }
   [[nodiscard]] bool IsWorkerOnProbation() const { return worker_.IsWorkerOnProbation(); }
+  [[nodiscard]] bool HasAbandonedLoad() const { return worker_.HasAbandonedLoad(); }
   [[nodiscard]] std::vector<LayerExpert> ListFailingExperts() const {
     return worker_.ListFailingExperts();
   }

@@ -13,10 +13,13 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
   is_initial_placement_ = placements.IsInitial();
   PlacementRows required_experts = placements.GetRequiredExperts(machine);
   const VersionedPlacement* prepared = placements.FindPrepared();
-  bool is_new_preparation = false;
+  const std::optional<PlacementVersion> previous_version = std::exchange(
+      prepared_version_, prepared != nullptr ? std::optional(prepared->version) : std::nullopt);
+  const bool is_new_preparation = prepared != nullptr && previous_version != prepared_version_;
+  has_abandoned_load_ |= requested_experts_ && previous_version != prepared_version_ &&
+                         previous_version > placements.GetCurrent().version;
   prepared_experts_.clear();
   if (prepared != nullptr) {
-    is_new_preparation = std::exchange(prepared_version_, prepared->version) != prepared->version;
     prepared_experts_ = ListHostedExperts({{prepared->placement.get()}}, machine, machine_count);
   }
   current_experts_ =
@@ -65,6 +68,7 @@ void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
     error_ = TruncateText(reply.error, kMaxTextBytes);
   }
   requested_experts_.reset();
+  has_abandoned_load_ = false;
 }
 
 }  // namespace hulmesh

@@ -30,6 +30,8 @@ class ExpertLoader {
     return confirmed_experts_;
   }
   [[nodiscard]] bool IsLoading() const { return HasOpenRequest() && error_.empty(); }
+  // True while the outstanding request is older than the abandonment of a change.
+  [[nodiscard]] bool HasAbandonedLoad() const { return has_abandoned_load_; }
   // True after a successful load, if all experts of the placement in use are confirmed.
   [[nodiscard]] bool HoldsCurrentExperts() const { return holds_current_experts_; }
   // True if the prepared placement has an expert on this machine that the one in use has not.
@@ -53,6 +55,7 @@ class ExpertLoader {
   std::optional<PlacementVersion> prepared_version_;
   std::uint64_t request_id_ = 0;
   bool needs_request_ = false;
+  bool has_abandoned_load_ = false;
   bool has_loaded_once_ = false;
   bool holds_current_experts_ = false;
   bool gains_experts_ = false;

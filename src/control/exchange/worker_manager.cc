@@ -130,7 +130,12 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
         expert->expert, expert->layer);
     return state;
   }
-  if (IsWorkerAvailable()) return state;
+  if (IsWorkerAvailable()) {
+    // That load may never return.
+    const bool is_needed = !HasAbandonedLoad() || worker_->loader.GainsExperts() ||
+                           !context_.registry.placements.IsPreparationComputed();
+    return is_needed ? state : ExpertLoadState{};
+  }
   if (FindDependentExpert(ListPreparedExperts(!failing_replicas.IsEmpty()), absent_hosts,
                           failing_replicas)) {
     state.is_loaded = false;

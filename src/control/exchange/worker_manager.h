@@ -27,6 +27,9 @@ class WorkerManager {
   [[nodiscard]] bool IsWorkerAwaited() const;
   [[nodiscard]] bool IsWorkerFailing() const { return health_.is_failing && CanAnswer(); }
   [[nodiscard]] bool IsWorkerOnProbation() const { return is_on_probation_ && CanAnswer(); }
+  [[nodiscard]] bool HasAbandonedLoad() const {
+    return worker_ && worker_->loader.HasAbandonedLoad();
+  }
   // Returns LinkState::failing_experts.
   [[nodiscard]] std::vector<LayerExpert> ListFailingExperts() const;
   // `absent_hosts` are the other machines whose workers do not serve.

@@ -21,7 +21,7 @@ LinkState MakeUnknownState(MachineId machine) {
 LinkState SelectLinkFields(LinkState state) {
   state.host.generation = 0;
   state.has_available_worker = state.has_busy_worker = state.has_unresponsive_worker = false;
-  state.has_awaited_worker = state.has_probation_worker = false;
+  state.has_awaited_worker = state.has_probation_worker = state.has_abandoned_load = false;
   state.failing_experts.clear();
   state.has_failing_experts = state.has_full_disk = state.has_stalled_disk = false;
   state.unresponsive_ports = state.delayed_ports = state.slow_backlog_ports = 0;

@@ -84,6 +84,7 @@ struct ClusterState {
   MachineSet unresponsive_workers;
   MachineSet failing_hosts;                 // See LinkState::has_failing_experts.
   MachineSet probation_workers;             // See LinkState::has_probation_worker.
+  MachineSet abandoned_loads;               // See LinkState::has_abandoned_load.
   ReplicaSet failing_replicas;              // See LinkState::failing_experts.
   SharedVector<ComputeLoad> compute_loads;  // Advisory; per machine.
   SharedVector<LinkLoss> link_losses;

@@ -22,6 +22,7 @@ struct LocalFacts {
   bool has_unresponsive_worker = false;
   bool has_failing_experts = false;
   bool has_probation_worker = false;
+  bool has_abandoned_load = false;
   std::vector<LayerExpert> failing_experts;
   bool has_full_disk = false;
   bool has_stalled_disk = false;

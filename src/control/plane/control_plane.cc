@@ -274,6 +274,8 @@ void ControlPlane::InstallEpoch(const PathTree& tree) {
       state_.link_states.SelectMachines(state_.view.members, &LinkState::has_failing_experts);
   state_.probation_workers =
       state_.link_states.SelectMachines(state_.view.members, &LinkState::has_probation_worker);
+  state_.abandoned_loads =
+      state_.link_states.SelectMachines(state_.view.members, &LinkState::has_abandoned_load);
   state_.failing_replicas = state_.link_states.FindFailingReplicas(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.link_losses = state_.link_states.ListLosses();
@@ -298,9 +300,11 @@ void ControlPlane::UpdateView() {
   MachineSet unresponsive_workers = state_.link_states.FindUnresponsiveWorkers(view.members);
   MachineSet failing_hosts =
       state_.link_states.SelectMachines(view.members, &LinkState::has_failing_experts);
-  // These two affect only placements.
+  // These three affect only placements.
   state_.probation_workers =
       state_.link_states.SelectMachines(view.members, &LinkState::has_probation_worker);
+  state_.abandoned_loads =
+      state_.link_states.SelectMachines(view.members, &LinkState::has_abandoned_load);
   state_.failing_replicas = state_.link_states.FindFailingReplicas(view.members);
   SharedVector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   SharedVector<LinkLoss> link_losses = state_.link_states.ListLosses();

@@ -94,6 +94,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, std::uint8_t exited_
                   .has_unresponsive_worker = facts.has_unresponsive_worker && may_report_worker,
                   .has_failing_experts = facts.has_failing_experts,
                   .has_probation_worker = facts.has_probation_worker,
+                  .has_abandoned_load = facts.has_abandoned_load,
                   .has_full_disk = facts.has_full_disk,
                   .has_stalled_disk = facts.has_stalled_disk,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),

@@ -99,6 +99,48 @@ TEST_F(PlacementChangeTest, MachineIsStoppableOnlyIfItIsDrainedAndGetsNoExpert) 
   EXPECT_TRUE(GetTable().stoppable_machines.IsEmpty());
 }
 
+TEST_F(PlacementChangeTest, RepairOverlapsARetirementAndKeepsItsExperts) {  // PL81
+  machines[1]->facts.oldest_placement_version = 0;
+  SendRequest(reversed_rows_);
+  ASSERT_EQ(WaitForReply(), "");
+  const auto send_repair = [&] {
+    machines[kRequester]->control.ForwardToRoot(
+        1, EncodeClientMessage(ApplyPlacementRequest{++last_id, 30000, drained_rows_,
+                                                     PlacementBasis{1}, false, true}));
+  };
+  machines[2]->facts = {.are_experts_loaded = false, .load_error = "out of memory"};
+  send_repair();
+  EXPECT_THAT(WaitForReply(), HasSubstr("out of memory"));
+  RunFor(1s);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(0, 3)));
+
+  machines[2]->facts = {};
+  send_repair();
+  EXPECT_EQ(WaitForReply(), "");
+  RunFor(1s);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(0, 3)));
+  const Bytes snapshot = EncodeSnapshot({.registry = machines[3]->state.registry});
+  EXPECT_EQ(DecodeSnapshot(snapshot).registry.placements.pinned_experts, GetTable().pinned_experts);
+
+  machines[1]->facts = {};
+  RunFor(1s);
+  EXPECT_FALSE(GetTable().GetRequiredHosts().Contains(3));
+}
+
+TEST_F(PlacementChangeTest, RepairWithoutASlotBesideTheRetiringExpertsWaits) {
+  AttachClient({.id = 1, .serves_experts = true, .expert_slot_count = 2});
+  machines[1]->facts.oldest_placement_version = 0;
+  SendRequest(reversed_rows_);
+  ASSERT_EQ(WaitForReply(), "");
+  machines[kRequester]->control.ForwardToRoot(
+      1, EncodeClientMessage(ApplyPlacementRequest{
+             ++last_id, 30000, {{2, 3, 1, 0}}, PlacementBasis{1}, false, true}));
+  RunFor(1s);
+  EXPECT_EQ(GetTable().GetCurrent().version, 1);
+  machines[1]->facts = {};
+  EXPECT_EQ(WaitForReply(), "");
+}
+
 TEST_F(PlacementChangeTest, DrainRequestThatAnotherNodeRepeatsChangesNothing) {
   const Bytes request = EncodeClientMessage(DrainRequest{++last_id, machine_3_, true});
   machines[kRequester]->control.ForwardToRoot(1, request);

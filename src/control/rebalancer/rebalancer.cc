@@ -1,8 +1,11 @@
 #include "control/rebalancer/rebalancer.h"
 
+#include <cmath>
+
 #include "control/commit/placement_coordinator.h"
 #include "control/plane/compute_speeds.h"
 #include "control/plane/expert_hosts.h"
+#include "control/rebalancer/blocked_change.h"
 #include "control/registry/attached_hosts.h"
 #include "placer/host_lists.h"
 
@@ -25,6 +28,12 @@ constexpr Duration kMinBackoffDelay = 10s;
 constexpr Duration kMaxBackoffDelay = 1h;
 // A host is in a crash loop if it stops serving again within this time, plus its latest backoff.
 constexpr Duration kCrashLoopInterval = 1min;
+// A repair waits this long for another change, and for a load that would end as many refusals.
+constexpr Duration kOverlapDelay = 1s;
+constexpr Duration kMinOverdueLoadTime = 30s;
+// The workers notice the beginning and the end of a common fault within both of these.
+constexpr Duration kOutageSkew = 1s;
+constexpr int kOutageSkewStepCount = 2;
 constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries.
 
 // Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
@@ -65,6 +74,7 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
     needs_repair_ = true;
   }
   busy_workers_after_failure_.reset();
+  awaited_step_count_ = std::max(0, awaited_step_count_ - 1);
   if (outcome.failure) busy_workers_after_failure_.emplace();
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
   layers_[outcome.layer].AddStep(outcome.totals.token_count);
@@ -171,8 +181,10 @@ void Rebalancer::AdvanceWork(Time now) {
   const PlacementTable& table = state_.registry.placements;
   const bool is_changing =
       request_id_ || table.FindPrepared() != nullptr || table.FindRetiring() != nullptr;
-  const bool are_hosts_known = GetServingHosts() == serving_hosts_;
-  if (needs_repair_ && are_hosts_known && !is_changing) StartRepair();
+  if (std::exchange(abandoned_loads_, state_.abandoned_loads) != state_.abandoned_loads)
+    needs_repair_ = true;
+  const bool are_hosts_known = !AwaitsFailingWorkers(now) && GetServingHosts() == serving_hosts_;
+  if (needs_repair_ && are_hosts_known) is_changing ? StartOverlappingRepair(now) : StartRepair();
   if (next_search_ && !computation_ && are_hosts_known && !needs_repair_) {
     StartSearch(next_search_->first, std::move(next_search_->second));
     next_search_.reset();
@@ -186,7 +198,7 @@ void Rebalancer::AdvanceWork(Time now) {
     if (now >= change_time) {
       RequestNextChange(now);
     } else {
-      deadline_ = change_time;
+      deadline_ = std::min(deadline_, change_time);
     }
   }
   if (may_have_work_ && !is_collecting_ && !next_search_) {
@@ -198,6 +210,22 @@ void Rebalancer::AdvanceWork(Time now) {
   }
   if (computation_) deadline_ = std::min(deadline_, now + kComputationPollInterval);
   deadline_ = std::min(deadline_, budget_repair_time_);
+}
+
+bool Rebalancer::AwaitsFailingWorkers(Time now) {
+  const MachineSet& failing_hosts = state_.failing_hosts;
+  if (!failing_hosts.IsSubsetOf(polled_failing_hosts_)) {
+    awaited_hosts_ = awaited_hosts_ | (failing_hosts - polled_failing_hosts_);
+    awaited_end_time_ = now + kOutageSkew;
+    awaited_step_count_ = kOutageSkewStepCount;
+  }
+  // After an outage of all workers, the wait begins with the first recovery.
+  polled_failing_hosts_ =
+      failing_hosts.IsEmpty() || GetServingHosts().IsEmpty() ? MachineSet() : failing_hosts;
+  if (now >= awaited_end_time_ && awaited_step_count_ == 0) awaited_hosts_ = {};
+  awaited_hosts_ = awaited_hosts_ & failing_hosts;
+  if (now < awaited_end_time_) deadline_ = std::min(deadline_, awaited_end_time_);
+  return !awaited_hosts_.IsEmpty();
 }
 
 void Rebalancer::YieldToOtherRequesters(Time now) {
@@ -306,6 +334,8 @@ HostConstraints Rebalancer::MakeConstraints(const MachineSet& trial_hosts) const
   for (const auto& [machine, backoff] : backoffs_) {
     if (backoff.end_time) constraints.slot_limits[machine] = 0;
   }
+  for (const MachineId machine : state_.abandoned_loads.ToVector())
+    constraints.slot_limits[machine] = 0;
   return constraints;
 }
 
@@ -373,7 +403,60 @@ std::vector<int> Rebalancer::ListDeficientLayers(int max_count) const {
   return layers;
 }
 
-void Rebalancer::StartRepair() {
+int Rebalancer::CountUnservedExperts(const Placement& placement) const {
+  return hulmesh::CountUnservedExperts(placement, state_.config.layer_count, GetServingHosts(),
+                                       ListHostGroups(), state_.failing_replicas);
+}
+
+void Rebalancer::StartOverlappingRepair(Time now) {
+  const bool is_due = now >= std::max(next_overlap_time_, retry_time_);
+  if (is_due) next_overlap_time_ = now + kOverlapDelay / 4;
+  deadline_ = std::min(deadline_, std::max(next_overlap_time_, retry_time_));
+  const PlacementTable& table = state_.registry.placements;
+  const VersionedPlacement* prepared = table.FindPrepared();
+  if (!is_due || (computation_ && !computation_->effort) ||
+      (prepared != nullptr && !table.IsPreparationComputed()) ||
+      (request_id_ && (prepared == nullptr || request_id_ != table.GetPreparation().request_id))) {
+    return;
+  }
+  const std::optional<PlacementWait> wait = environment_.FindPlacementWait();
+  if (!wait || wait->seconds < ConvertToSeconds(kOverlapDelay)) return;
+  if (!computation_) next_overlap_time_ = now + kOverlapDelay;
+  const bool is_overdue =
+      prepared != nullptr &&
+      wait->seconds >= std::ldexp(ConvertToSeconds(kMinOverdueLoadTime), overdue_load_count_);
+  const int expert_count = CountUnservedExperts(
+      *(prepared == nullptr || is_overdue ? table.GetCurrent() : *prepared).placement);
+  if (expert_count == 0) return;
+  std::vector<int> limits = MakeConstraints().slot_limits;
+  if (prepared != nullptr) {
+    for (const MachineId machine : wait->ranks.ToVector()) limits[machine] = 0;
+  }
+  StartRepair(BlockedChange{table.GetChangePosition(),
+                            ListFreeSlotLimits(table, limits, state_.config.layer_count),
+                            expert_count, is_overdue});
+}
+
+void Rebalancer::FinishOverlappingRepair(Computation& computation,
+                                         const BlockedChange& blocked_change) {
+  const ClusterConfig& config = state_.config;
+  const PlacementTable& table = state_.registry.placements;
+  if (blocked_change.position != table.GetChangePosition() || !state_.IsRoot()) return;
+  ApplyPlacementRequest request{
+      .rows = PlanNextRows(computation.repaired_hosts, blocked_change.limits), .is_repair = true};
+  if (CountUnservedExperts(Placement(request.rows, config.GetMachineCount(), config.expert_count,
+                                     config.layer_count)) >= blocked_change.unserved_expert_count) {
+    return;
+  }
+  if (table.FindPrepared() != nullptr)
+    request.preempted_request_id = table.GetPreparation().request_id;
+  overdue_load_count_ += blocked_change.is_overdue ? 1 : 0;
+  environment_.Log(LogLevel::kInfo, "rebalancing: a repair overtakes a change that is blocked");
+  DiscardTargets();
+  SendRequest(std::move(request));
+}
+
+void Rebalancer::StartRepair(std::optional<BlockedChange> blocked_change) {
   if (computation_ && computation_->stop.stop_requested()) return;
   const HostConstraints constraints = MakeConstraints();
   const std::vector<int> layers = ListDeficientLayers(kMaxLayerCount);
@@ -383,8 +466,9 @@ void Rebalancer::StartRepair() {
     computation_->stop.request_stop();
     return;
   }
-  needs_repair_ = false;
+  needs_repair_ = blocked_change.has_value();
   auto computation = std::make_shared<Computation>();
+  computation->blocked_change = std::move(blocked_change);
   std::map<int, std::vector<double>> pick_rates;
   for (const int layer : layers) pick_rates[layer] = layers_[layer].GetPickRates();
   const VersionedPlacement& current = state_.registry.placements.GetCurrent();
@@ -396,8 +480,12 @@ void Rebalancer::StartRepair() {
                        const MachineGraph& graph, Computation& result) {
                      for (const auto& [layer, rates] : pick_rates) {
                        const HostLists hosts = placement->ListLiveHosts(layer, machines);
-                       const HostLists repaired = ReplaceLostHosts(
-                           graph, hosts, rates, constraints, failing_replicas.ListHosts(layer));
+                       HostConstraints layer_constraints = constraints;
+                       if (result.blocked_change)
+                         layer_constraints.slot_limits = result.blocked_change->limits[layer];
+                       const HostLists repaired =
+                           ReplaceLostHosts(graph, hosts, rates, layer_constraints,
+                                            failing_replicas.ListHosts(layer));
                        if (repaired == hosts) continue;
                        result.repair_move_count += CountMoves(hosts, repaired);
                        result.repaired_hosts[layer] = PackedHosts(repaired);
@@ -467,6 +555,8 @@ void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
 }
 
 void Rebalancer::FinishRepair(Computation& computation) {
+  if (computation.blocked_change)
+    return FinishOverlappingRepair(computation, *computation.blocked_change);
   if (computation.placement_version != state_.registry.placements.GetCurrent().version) {
     needs_repair_ = true;
     return;
@@ -494,7 +584,8 @@ void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
   targets_[layer] = PackedHosts(proposal.hosts);
 }
 
-void Rebalancer::RequestNextChange(Time now) {
+PlacementRows Rebalancer::PlanNextRows(std::map<int, PackedHosts>& targets,
+                                       const LayerLimits& limits) const {
   const HostConstraints serving = MakeConstraints();
   const HostConstraints constraints = MakeConstraints(state_.probation_workers);
   const auto is_available = [&](MachineId host) {
@@ -506,11 +597,12 @@ void Rebalancer::RequestNextChange(Time now) {
   for (const auto& row : state_.registry.placements.GetCurrent().placement->GetRows())
     rows.push_back(RemoveEmptySlots(row, machine_count));
   rows.resize(layers_.size(), std::vector(rows.front()));
-  for (auto entry = targets_.begin(); entry != targets_.end();) {
+  for (auto entry = targets.begin(); entry != targets.end();) {
     const int layer = entry->first;
     const HostLists hosts = GetHosts(layer);
     const HostLists failing_hosts = state_.failing_replicas.ListHosts(layer);
-    HostLists next = PlanNextChange(hosts, entry->second.Unpack(), constraints.slot_limits,
+    HostLists next = PlanNextChange(hosts, entry->second.Unpack(),
+                                    limits.empty() ? constraints.slot_limits : limits[layer],
                                     serving.redundancy, failing_hosts);
     // A host that has failed since the search must not become an expert's only one.
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
@@ -518,19 +610,31 @@ void Rebalancer::RequestNextChange(Time now) {
     }
     KeepServingHosts(hosts, serving.redundancy, serving.available_hosts, failing_hosts, next);
     KeepLastHosts(hosts, groups, next);
-    if (next == hosts && ExceedsBudget(layer)) budget_repair_time_ = now + kRetryDelay;
-    entry = next == hosts ? targets_.erase(entry) : std::next(entry);
+    entry = next == hosts ? targets.erase(entry) : std::next(entry);
     rows[layer] = MakePlacementRow(next, machine_count);
   }
+  return PadPlacementRows(std::move(rows), machine_count, SIZE_MAX);
+}
+
+void Rebalancer::RequestNextChange(Time now) {
+  std::vector<int> layers;
+  for (const auto& [layer, target] : targets_) layers.push_back(layer);
+  PlacementRows rows = PlanNextRows(targets_, {});
+  for (const int layer : layers) {
+    if (!targets_.contains(layer) && ExceedsBudget(layer)) budget_repair_time_ = now + kRetryDelay;
+  }
   may_have_work_ = true;
-  if (targets_.empty()) return;
-  const std::uint64_t request_id = random_.DrawBits();
+  if (!targets_.empty()) SendRequest({.rows = std::move(rows)});
+}
+
+void Rebalancer::SendRequest(ApplyPlacementRequest request) {
+  request.request_id = random_.DrawBits();
+  request.timeout_milliseconds = kLoadTimeout.count();
+  request.basis = {state_.registry.placements.GetCurrent().version, state_.record.drained};
   request_hosts_ = GetServingHosts();
   retry_time_ = {};
-  environment_.RequestPlacement(
-      {request_id, kLoadTimeout.count(), PadPlacementRows(std::move(rows), machine_count, SIZE_MAX),
-       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
-  request_id_ = request_id;
+  environment_.RequestPlacement(request);
+  request_id_ = request.request_id;
 }
 
 void Rebalancer::FinishChange(Time now) {
@@ -539,6 +643,7 @@ void Rebalancer::FinishChange(Time now) {
   request_id_.reset();
   if (result == nullptr || result->error.empty()) {
     retry_delay_ = {};
+    overdue_load_count_ = 0;
     return;
   }
   DiscardTargets();

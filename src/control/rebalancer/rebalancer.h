@@ -10,6 +10,7 @@
 #include "control/rebalancer/demand_collector.h"
 #include "control/rebalancer/layer_schedule.h"
 #include "control/rebalancer/packed_hosts.h"
+#include "protocol/cluster_status.h"
 
 namespace hulmesh {
 
@@ -22,6 +23,7 @@ class RebalancerEnvironment {
   virtual void RunInBackground(std::function<void()> task) = 0;
   // Passes the request to the root, as a client would. Its result appears in the registry.
   virtual void RequestPlacement(const ApplyPlacementRequest& request) = 0;
+  [[nodiscard]] virtual std::optional<PlacementWait> FindPlacementWait() const = 0;
   // Returns the world and JobStatus::two_call_ranks of each job that has such ranks.
   [[nodiscard]] virtual std::vector<HostGroup> ListTwoCallRanks() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
@@ -45,13 +47,22 @@ class Rebalancer {
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
 
  private:
+  using LayerLimits = std::vector<std::vector<int>>;  // HostConstraints::slot_limits of each layer.
+  // A change that a repair does not wait for.
+  struct BlockedChange {
+    LogPosition position = 0;
+    LayerLimits limits;
+    int unserved_expert_count = 0;  // After its end, if that is to be expected.
+    bool is_overdue = false;
+  };
   // Owned by the background task too, so that it can outlive the rebalancer.
   struct Computation {
     std::stop_source stop;
     std::optional<SearchEffort> effort;  // Empty for the replacement of lost hosts.
     int layer = 0;                       // These two are a search's.
     HostLists initial_hosts;
-    PlacementVersion placement_version = 0;  // These three are a repair's.
+    PlacementVersion placement_version = 0;  // These four are a repair's.
+    std::optional<BlockedChange> blocked_change;
     std::map<int, PackedHosts> repaired_hosts;
     int repair_move_count = 0;
     std::optional<LayerProposal> proposal;
@@ -93,13 +104,27 @@ class Rebalancer {
   // Notes which machines serve, and whether that or the placement calls for a repair.
   void UpdateHosts();
   void StopFullSearch();
-  void StartRepair();
+  // True while a worker has begun to fail so recently that the others may follow, or has failed in
+  // an outage from which the others have just recovered.
+  [[nodiscard]] bool AwaitsFailingWorkers(Time now);
+  [[nodiscard]] int CountUnservedExperts(const Placement& placement) const;
+  void StartRepair(std::optional<BlockedChange> blocked_change = {});
+  // Starts a repair beside the change in progress, if that has waited for some time.
+  void StartOverlappingRepair(Time now);
+  // Requests it if it ends more refusals than the change in progress.
+  void FinishOverlappingRepair(Computation& computation, const BlockedChange& blocked_change);
   void CollectNextStatistics(Time now);
   void StartSearch(const DueSearch& due, DemandStatistics statistics);
   void StartComputation(std::shared_ptr<Computation> computation, ComputeFunction compute);
   void FinishRepair(Computation& computation);
   void FinishSearch(SearchEffort effort, Computation& computation);
+  // Returns the next placement toward `targets`, and removes those that it cannot approach.
+  // `limits` may be empty.
+  [[nodiscard]] PlacementRows PlanNextRows(std::map<int, PackedHosts>& targets,
+                                           const LayerLimits& limits) const;
   void RequestNextChange(Time now);
+  // Sets the other fields of `request`.
+  void SendRequest(ApplyPlacementRequest request);
   void FinishChange(Time now);
   void YieldToOtherRequesters(Time now);
   void EndBackoffs(Time now);
@@ -136,9 +161,16 @@ class Rebalancer {
   std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.
   std::map<MachineId, LoadBackoff> backoffs_;
   std::map<MachineId, CrashBackoff> crash_backoffs_;
-  MachineSet live_hosts_;    // `serving_hosts_`, and the busy workers and those of other models.
-  MachineSet polled_hosts_;  // The value of `live_hosts_` in UpdateCrashBackoffs.
-  MachineSet failed_hosts_;  // With a new failing replica since then.
+  MachineSet live_hosts_;       // `serving_hosts_`, and the busy workers and those of other models.
+  MachineSet polled_hosts_;     // The value of `live_hosts_` in UpdateCrashBackoffs.
+  MachineSet failed_hosts_;     // With a new failing replica since then.
+  MachineSet abandoned_loads_;  // As of the latest Poll.
+  MachineSet polled_failing_hosts_;  // These four are for AwaitsFailingWorkers.
+  MachineSet awaited_hosts_;
+  Time awaited_end_time_{};
+  int awaited_step_count_ = 0;
+  Time next_overlap_time_{};
+  int overdue_load_count_ = 0;  // Preempted in a row. Each doubles the time for the next one.
   Time next_collection_time_{};
   Time next_change_time_{};
   Time budget_repair_time_ = kNever;  // The next attempt to remove replicas above the budget.

@@ -91,6 +91,47 @@ TEST_F(RebalancerTest, WorkerOnProbationGetsReplicasButReplacesNoRequiredOne) {
   EXPECT_FALSE((driver_.GetPlacement().GetAllHosts() & state.probation_workers).IsEmpty());
 }
 
+TEST_F(RebalancerTest, OutageThatWorkersNoticeAStepApartMovesNothing) {  // PL890
+  RunSkewedSteps(10, 3);
+  const HostLists expected = GetHosts();
+  ClusterState& state = driver_.GetState();
+  for (const int failing_count : {20, 40, 64, 64, 64, 40, 20, 0, 0}) {
+    state.busy_workers = state.failing_hosts = state.absent_workers =
+        MachineSet::MakeFull(failing_count);
+    RunSkewedSteps(1, 3);
+    ASSERT_EQ(GetHosts(), expected) << failing_count;
+  }
+}
+
+TEST_F(RebalancerTest, RepairPreemptsABlockedSearchAtOnceAndABlockedRepairLater) {  // PL81
+  for (const bool has_search : {true, false}) {
+    RebalancerDriver driver(config_);
+    ClusterState& state = driver.GetState();
+    const auto run_steps = [&] {
+      StepTokens tokens{.top_k = kTopK};
+      tokens.expert_ids.resize(kMachineCount);
+      for (int index = 0; has_search && index < 200 * kMachineCount * kTopK; ++index)
+        tokens.expert_ids[index / kTopK % kMachineCount].push_back(index % kTopK);
+      for (int step = 0; step < 3; ++step) driver.RunStep(tokens, state.absent_workers.GetCount());
+    };
+    const auto is_served = [&] {
+      return HasHostIn(driver.GetPlacement().GetHosts(0, 20),
+                       state.view.members - state.absent_workers);
+    };
+    const MachineSet lost_hosts(driver.GetPlacement().GetHosts(0, 20));
+    MachineSet blocked_hosts = state.view.members;
+    blocked_hosts.Erase((driver.GetPlacement().GetAllHosts() - lost_hosts).ToVector().back());
+    driver.SetBlockedHosts(blocked_hosts);
+    run_steps();
+    ASSERT_EQ(state.registry.placements.FindPrepared() != nullptr, has_search);
+    state.absent_workers = lost_hosts;
+    run_steps();
+    EXPECT_EQ(is_served(), has_search);
+    driver.RunFor(30s);
+    EXPECT_TRUE(is_served());
+  }
+}
+
 TEST_F(RebalancerTest, ReplacesAFailingReplicaAndNeverReliesOnOne) {
   std::vector<Replica>& failing_replicas = driver_.GetState().failing_replicas.replicas;
   const MachineId working_host = GetHosts()[7].front() == 9 ? 10 : 9;

@@ -69,11 +69,13 @@ bool HasJobWithoutWorkers(const Registry& registry) {
   return std::ranges::any_of(registry.jobs.GetJobs(), [&](const Job& job) {
     if (!job.start || !job.HasLiveClient() || registry.jobs.HasDispatched(job.id)) return false;
     const auto group = groups.find(job.start->model_id);
-    // A job that names no model starts again with the attached one.
-    return group != groups.end() && group->second.serving_hosts.IsEmpty() &&
-           std::ranges::any_of(job.clients, [](const JobClient& client) {
-             return !client.has_left && !client.description.model_id.empty();
-           });
+    const bool is_known = group != groups.end();
+    if (is_known && !group->second.serving_hosts.IsEmpty()) return false;
+    // A job that names no model, or has changed it with its workers, starts again.
+    return std::ranges::any_of(job.clients, [&](const JobClient& client) {
+      const std::string& model_id = client.description.model_id;
+      return !client.has_left && !model_id.empty() && (is_known || model_id == job.start->model_id);
+    });
   });
 }
 

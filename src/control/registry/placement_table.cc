@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "topology/expert_sets.h"
+
 namespace hulmesh {
 namespace {
 
@@ -56,14 +58,26 @@ const VersionedPlacement* PlacementTable::FindRetiring() const {
   return phase_ == Phase::kRetiring ? &other_ : nullptr;
 }
 
-PlacementRows PlacementTable::GetRequiredExperts(MachineId machine) const {
+PlacementRows PlacementTable::GetUsedExperts(MachineId machine) const {
   std::vector<const Placement*> placements{current_.placement.get()};
-  if (phase_ != Phase::kStable) placements.push_back(other_.placement.get());
-  return ListHostedExperts(placements, machine, config_->GetMachineCount());
+  if (phase_ == Phase::kRetiring) placements.push_back(other_.placement.get());
+  PlacementRows experts = ListHostedExperts(placements, machine, GetMachineCount());
+  if (machine >= pinned_experts.size() || pinned_experts[machine].empty()) return experts;
+  return CombineExperts(experts, pinned_experts[machine], std::ranges::set_union);
+}
+
+PlacementRows PlacementTable::GetRequiredExperts(MachineId machine) const {
+  if (phase_ != Phase::kPrepared) return GetUsedExperts(machine);
+  return CombineExperts(GetUsedExperts(machine),
+                        ListHostedExperts({{other_.placement.get()}}, machine, GetMachineCount()),
+                        std::ranges::set_union);
 }
 
 MachineSet PlacementTable::GetRequiredHosts() const {
-  const MachineSet& hosts = current_.placement->GetAllHosts();
+  MachineSet hosts = current_.placement->GetAllHosts();
+  for (std::size_t machine = 0; machine < pinned_experts.size(); ++machine) {
+    if (!pinned_experts[machine].empty()) hosts.Insert(machine);
+  }
   return phase_ == Phase::kStable ? hosts : hosts | other_.placement->GetAllHosts();
 }
 
@@ -175,22 +189,24 @@ void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*posi
 }
 
 void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition position) {
-  HULMESH_CHECK(phase_ == Phase::kStable, "position={} prepares a second placement", position);
+  HULMESH_CHECK(phase_ != Phase::kPrepared, "position={} prepares a second placement", position);
   StoredPlacement stored{last_version_ + 1, std::exchange(staged_rows_, {})};
+  VersionedPlacement prepared;
   try {
-    other_ = BuildPlacement(stored);
+    prepared = BuildPlacement(stored);
   } catch (const InvalidArgument& error) {
     // Version 0.3.0 could record invalid rows. All machines stopped here, so no Switch follows.
     return AppendResult({entry.request_id, error.what()});
   }
   preparation_ = entry;
-  if (const MachineSet hosts = other_.placement->GetAllHosts() & stoppable_machines;
+  if (const MachineSet hosts = prepared.placement->GetAllHosts() & stoppable_machines;
       !hosts.IsEmpty() && IsPreparationComputed()) {
-    other_ = {};
     return AppendResult(
         {entry.request_id,
          fmt::format("machines {} are drained, and may be stopping", hosts.ToString())});
   }
+  if (phase_ == Phase::kRetiring) PinRetiringExperts();
+  other_ = std::move(prepared);
   phase_ = Phase::kPrepared;
   last_version_ = stored.version;
   stored_other_ = std::move(stored);
@@ -213,12 +229,19 @@ void PlacementTable::ApplyEntry(const PlacementAbandoned& entry, LogPosition pos
   staged_rows_.clear();
   if (phase_ == Phase::kPrepared && entry.request_id == preparation_.request_id) {
     EndChange(position);
+    if (!pinned_experts.empty()) {
+      // Their retirement continues.
+      phase_ = Phase::kRetiring;
+      stored_other_ = stored_current_;
+      other_ = current_;
+    }
   }
   AppendResult({entry.request_id, entry.error});
 }
 
 void PlacementTable::ApplyEntry(const PlacementRetired& /*entry*/, LogPosition position) {
   HULMESH_CHECK(phase_ == Phase::kRetiring, "position={} retires no placement", position);
+  pinned_experts.clear();
   EndChange(position);
 }
 
@@ -237,6 +260,17 @@ void PlacementTable::ApplyEntry(const FormatUpgraded& entry, LogPosition positio
   stored_current_ = {entry.placement_version, entry.placement};
   current_ = BuildPlacement(stored_current_);
   change_position_ = position;
+}
+
+void PlacementTable::PinRetiringExperts() {
+  for (const MachineId machine : GetRequiredHosts().ToVector()) {
+    PlacementRows experts = SubtractExperts(
+        GetUsedExperts(machine),
+        ListHostedExperts({{current_.placement.get()}}, machine, GetMachineCount()));
+    if (std::ranges::all_of(experts, std::ranges::empty)) continue;
+    pinned_experts.resize(GetMachineCount());
+    pinned_experts[machine] = std::move(experts);
+  }
 }
 
 void PlacementTable::EndChange(LogPosition position) {

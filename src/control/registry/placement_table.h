@@ -24,7 +24,8 @@ struct PlacementResult {
 };
 
 // The placement in use and the change in progress, as a function of the log. At most one of the
-// prepared and the retiring placement exists.
+// prepared and the retiring placement exists. A repair can be prepared while a placement retires,
+// whose experts are then *pinned* until the next retirement.
 class PlacementTable {
  public:
   // Must precede any other call, also after decoding. `config` must outlive the table. Throws
@@ -37,9 +38,12 @@ class PlacementTable {
   // Both return nullptr if there is none.
   [[nodiscard]] const VersionedPlacement* FindPrepared() const;
   [[nodiscard]] const VersionedPlacement* FindRetiring() const;
-  // Returns the experts of `machine` in all of these: one row, or one per layer; each ascending.
+  // Returns the experts of `machine` that a call may use: the current, retiring and pinned ones. It
+  // has one row, or one per layer; each ascending.
+  [[nodiscard]] PlacementRows GetUsedExperts(MachineId machine) const;
+  // The same, with the prepared ones.
   [[nodiscard]] PlacementRows GetRequiredExperts(MachineId machine) const;
-  // Returns the machines that have an expert in any of these.
+  // Returns the machines that have a required expert.
   [[nodiscard]] MachineSet GetRequiredHosts() const;
   // True if no other placement than the initial one was ever prepared.
   [[nodiscard]] bool IsInitial() const { return last_version_ == 0; }
@@ -78,6 +82,8 @@ class PlacementTable {
   // The drained machines without experts that a `drain` may have reported as safe to stop. No
   // computed placement gives them an expert, and each epoch keeps them drained.
   MachineSet stoppable_machines;
+  // Empty, or for each machine its rows as from ListHostedExperts, and no row if it has none.
+  std::vector<PlacementRows> pinned_experts;
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };
@@ -92,6 +98,7 @@ class PlacementTable {
   [[nodiscard]] bool HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const;
   void UpdateRowsBeforeDrain(const Placement& original);
+  void PinRetiringExperts();
   void EndChange(LogPosition position);
   void AppendResult(PlacementResult result);
 

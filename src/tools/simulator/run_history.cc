@@ -25,9 +25,11 @@ void RunHistory::AddEntry(const LogEntry& entry) {
   if (std::holds_alternative<PlacementSwitched>(entry)) {
     placements_.push_back({registry_.placements.GetCurrent().placement});
   } else if (std::holds_alternative<PlacementRetired>(entry)) {
-    PlacementPeriod& period = placements_.at(placements_.size() - 2);
-    period.retire_time = GetTime();
-    period.retire_epoch = registry_.epoch;
+    for (PlacementPeriod& period : std::span(placements_).first(placements_.size() - 1)) {
+      if (period.retire_time != kNever) continue;
+      period.retire_time = GetTime();
+      period.retire_epoch = registry_.epoch;
+    }
   }
 }
 

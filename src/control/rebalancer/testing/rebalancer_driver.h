@@ -5,6 +5,7 @@
 #include "control/commit/placement_staging.h"
 #include "control/rebalancer/rebalancer.h"
 #include "tools/workload/step_tokens.h"
+#include "topology/expert_sets.h"
 
 namespace hulmesh {
 
@@ -30,14 +31,17 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
   void SetBackgroundError(const std::exception_ptr& error) { background_error_ = error; }
   // Each change that gives `machine` its first expert is abandoned.
   void SetFailingHost(MachineId machine) { failing_host_ = machine; }
+  // Each change that gives one of `machines` an expert stays prepared until it is preempted.
+  void SetBlockedHosts(const MachineSet& machines) { blocked_hosts_ = machines; }
   void HandleReply(const RequestReply& reply) { rebalancer_.HandleReply(reply, now_); }
   [[nodiscard]] const std::optional<PlacementBasis>& GetLatestBasis() const { return basis_; }
   void AddTwoCallJob(const MachineSet& ranks) { two_call_ranks_.push_back({ranks, ranks}); }
 
-  void RunStep(const StepTokens& tokens) {
+  void RunStep(const StepTokens& tokens, int refused_count = 0) {
     Outcome outcome{.call = {.index = step_count_++},
                     .layer = static_cast<std::uint16_t>(tokens.layer),
                     .ranks = MachineRanges(state_.view.members)};
+    outcome.totals.refused_count = refused_count;
     outcome.totals.token_count = tokens.GetTotalTokenCount();
     for (std::size_t machine = 0; machine < recorders_.size(); ++machine) {
       recorders_[machine].AddCall(outcome.call, tokens.expert_ids[machine]);
@@ -80,6 +84,9 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
   void RequestPlacement(const ApplyPlacementRequest& request) override {
     PlacementTable& table = state_.registry.placements;
     basis_ = request.basis;
+    change_time_ = now_;
+    if (request.preempted_request_id)
+      table.ApplyEntry(PlacementAbandoned{*request.preempted_request_id, kOutdatedBasisError}, 0);
     const ClusterConfig& config = state_.config;
     const Placement next(request.rows, config.GetMachineCount(), config.expert_count,
                          config.layer_count);
@@ -91,9 +98,17 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
       return table.ApplyEntry(PlacementAbandoned{request.request_id, load_error_}, 0);
     for (const PlacementStaged& part : StagePlacement(table.GetCurrent(), request.rows, 1U << 20U))
       table.ApplyEntry(part, 0);
+    table.ApplyEntry(PlacementComputed{request.request_id}, 0);
     table.ApplyEntry(PlacementPrepared{request.request_id}, 0);
+    for (const MachineId host : blocked_hosts_.ToVector()) {
+      if (!IncludesExperts(table.GetUsedExperts(host), table.GetRequiredExperts(host))) return;
+    }
     table.ApplyEntry(PlacementSwitched{}, 0);
     table.ApplyEntry(PlacementRetired{}, 0);
+  }
+
+  [[nodiscard]] std::optional<PlacementWait> FindPlacementWait() const override {
+    return PlacementWait{blocked_hosts_, ConvertToSeconds(now_ - change_time_)};
   }
 
   [[nodiscard]] std::vector<HostGroup> ListTwoCallRanks() const override {
@@ -116,6 +131,8 @@ class RebalancerDriver final : private DemandSource, private RebalancerEnvironme
   std::optional<PlacementBasis> basis_;
   std::vector<std::string> log_;
   std::uint64_t step_count_ = 0;
+  MachineSet blocked_hosts_;
+  Time change_time_{};
   Time now_{};
 };
 

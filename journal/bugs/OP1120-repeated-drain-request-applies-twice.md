@@ -1,4 +1,4 @@
-# OP1122: a drain request that is repeated through another node applies twice
+# OP1120: a drain request that is repeated through another node applies twice
 
 ## Found by
 

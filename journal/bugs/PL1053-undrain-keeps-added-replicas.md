@@ -1,4 +1,4 @@
-# OP1121: `undrain` of a repaired worker keeps the replicas that the drain has added
+# PL1053: `undrain` of a repaired worker keeps the replicas that the drain has added
 
 ## Found by
 
