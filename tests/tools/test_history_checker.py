@@ -316,6 +316,16 @@ def test_loss_of_all_ranks_of_a_client_explains_only_a_join(recorded_history, re
     assert ("availability" in list_promises(history)) == (reason != "JOIN")
 
 
+@pytest.mark.parametrize("field", ["affected_machines", "drained_machines", "affected_ranks"])
+def test_only_the_loss_of_its_machines_explains_a_non_durable_failure(recorded_history, field):
+    """JB1168."""
+    history = copy.deepcopy(recorded_history)
+    call = NonDurableCall(**vars(history.get_events(Call)[0]))
+    call.status, call.failure_reason, call.step = FAILED, "ABANDONED", None
+    history.events += [call, Episode("crash", call.start, call.end, **{field: call.ranks})]
+    assert ("availability" in list_promises(history)) == (field == "affected_ranks")
+
+
 @pytest.mark.parametrize(
     ("worker_rank", "named_rank", "failure_count", "is_rebalancing", "expected_promises"),
     [

@@ -208,7 +208,7 @@ def run_host_restart(recorder: Recorder, episode: Episode) -> None:
     machines, flag = host.list_indexes("machines"), f"--host={get_name(host)}"
     clients = [client for client in pool.clients if client.spec.ranks[0] in machines]
     workers = [worker for worker in pool.workers if worker.ranks[0] in machines]
-    episode.affected_ranks += machines
+    episode.drained_machines += machines
     episode.announcement_count = len(clients) * pool.shares_group
     episode.permits_failed_steps = changes_owner(recorder)
     step = recorder.get_latest_step()

@@ -362,7 +362,7 @@ class HistoryChecker:
         if call.status == ACKNOWLEDGED:
             yield from self._check_ranks(call, call)
             return
-        is_isolated = set(call.ranks) <= self.timeline.find_affected_machines(call.start, call.end)
+        is_isolated = set(call.ranks) <= self.timeline.find_disconnected_ranks(call.start, call.end)
         has_new_worker = not self._header.model_id and any(
             episode.affected_hosts for episode in self.timeline.find_episodes(0, call.end)
         )
@@ -461,7 +461,10 @@ class HistoryChecker:
                 f"{name} has lost_ranks={call.lost_ranks}, "
                 f"client={first_call.client} has {first_call.lost_ranks}",
             )
-        if unexplained := lost_ranks - self.timeline.find_affected_ranks(call.start, call.end):
+        find_ranks = self.timeline.find_affected_ranks
+        if isinstance(call, NonDurableCall):  # No episode stops its client.
+            find_ranks = self.timeline.find_disconnected_ranks
+        if unexplained := lost_ranks - find_ranks(call.start, call.end):
             yield Violation(
                 "eviction", call.end, f"{name} lost healthy ranks={sorted(unexplained)}"
             )

@@ -344,7 +344,7 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
 def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
     """Drains a machine and wipes it. Only its rank may be lost: no token, and no result."""
     cluster, target = recorder.cluster, recorder.select_target(episode)
-    episode.affected_ranks, episode.affected_machines = episode.affected_machines, []
+    episode.drained_machines, episode.affected_machines = episode.affected_machines, []
     episode.announcement_count = int([target] in recorder.pool.list_client_ranks())
     step = recorder.get_latest_step()
     cluster.run_command("drain", "--machines", target)
@@ -363,7 +363,7 @@ def run_rehosting(recorder: Recorder, episode: Episode) -> None:
         return
     with recorder.record_episode("kill") as death:
         target = recorder.select_target(death)
-        episode.affected_ranks.append(target)
+        episode.drained_machines.append(target)
         recorder.wait_for_random_phase()
         recorder.cluster.inject_machine_fault("kill", target)
         recorder.wait_for_steps(2)

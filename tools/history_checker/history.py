@@ -210,6 +210,8 @@ class Episode:
     fault_count: int = 0
     affected_machines: list[int] = field(default_factory=list)  # May be evicted.
     affected_ranks: list[int] = field(default_factory=list)  # May be lost with their client.
+    # May be down, but have no expert and no copy.
+    drained_machines: list[int] = field(default_factory=list)
     affected_hosts: list[int] = field(default_factory=list)  # May have no worker.
     permits_failed_steps: bool = False
     # Joins and changes of a worker's owner. Each must fail a step, and no more than a window.

@@ -194,7 +194,9 @@ class Recorder:
             yield episode
         finally:
             episode.end = time.monotonic()
-            self.faulted_machines.update(episode.affected_machines, episode.affected_ranks)
+            self.faulted_machines.update(
+                episode.affected_machines, episode.drained_machines, episode.affected_ranks
+            )
             self.writer.append_event(episode)
 
     def _connect_to_node(self, node: int) -> hulmesh.Client:

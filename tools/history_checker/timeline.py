@@ -57,10 +57,17 @@ class Timeline:
         episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
         return {machine for episode in episodes for machine in episode.affected_machines}
 
-    def find_affected_ranks(self, start: float, end: float) -> set[int]:
-        """Returns the ranks that may be lost at some time of the interval."""
+    def find_disconnected_ranks(self, start: float, end: float) -> set[int]:
+        """Returns the ranks that any client may lose with their machine in the interval."""
         episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
-        return {rank for item in episodes for rank in item.affected_machines + item.affected_ranks}
+        drained_machines = {machine for item in episodes for machine in item.drained_machines}
+        return drained_machines | self.find_affected_machines(start, end)
+
+    def find_affected_ranks(self, start: float, end: float) -> set[int]:
+        """Also returns those that may be lost with a durable client."""
+        episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
+        client_ranks = {rank for item in episodes for rank in item.affected_ranks}
+        return client_ranks | self.find_disconnected_ranks(start, end)
 
     def find_affected_hosts(self, start: float, end: float) -> set[int]:
         """Returns the machines whose experts may be unavailable at some time of the interval."""

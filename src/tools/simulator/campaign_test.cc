@@ -47,6 +47,11 @@ TEST(CampaignTest, SeedsWithMinimalBuffersHaveMemoryForOverlappingDispatches) {
 
 TEST(CampaignTest, WorkersOfTwoModelsExplainAMismatchAtAJobsFirstStart) {
   EXPECT_EQ(RunRandomSeed(520902, std::nullopt, nullptr).violation, "");
+  EXPECT_EQ(RunRandomSeed(601854, std::nullopt, nullptr).violation, "");  // A non-durable job.
+}
+
+TEST(CampaignTest, ModelOfASuccessorExplainsAMismatchOfAnEndedClient) {
+  EXPECT_EQ(RunRandomSeed(619382, std::array{2, 1, 1}, nullptr).violation, "");
 }
 
 TEST(CampaignTest, ParsesSeedAndInclusiveRange) {

@@ -32,13 +32,12 @@ bool NeedsModelOfWorkers(const Job& job, std::span<const SimulatedCallPointer> c
   return std::ranges::none_of(job.ranks, has_model) && std::ranges::any_of(calls, is_one_call);
 }
 
-// Such a job cannot start then. A dead worker counts until its restarted node has stopped awaiting
-// it.
-bool HasWorkersOfTwoModels(const WorkerTable& workers) {
-  std::set<std::string> model_keys;
-  for (const MachineId machine : workers.GetAttachedMachines().ToVector())
-    model_keys.insert(workers.GetWorker(machine).client.GetModelKey());
-  return model_keys.size() > 1;
+// A job whose clients have ended starts with the present workers' model, which must not serve them.
+bool HasEndedClientOfOtherModel(const JobRun& run, std::span<const SimulatedCallPointer> calls) {
+  return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
+    const ClientDescription& client = call->client->GetOptions().client;
+    return !call->client->IsAlive() && client.HasModel() && client.GetModelKey() != run.model_id;
+  });
 }
 
 }  // namespace
@@ -342,7 +341,8 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
     case FailureCode::kOwnerChange:
       return run != nullptr && run->has_other_worker && IsUnnamedModel(run->model_id);
     case FailureCode::kModelMismatch:
-      return (run != nullptr && run->has_other_worker) ||
+      return (run != nullptr &&
+              (run->has_other_worker || HasEndedClientOfOtherModel(*run, calls))) ||
              (run == nullptr && NeedsModelOfWorkers(job, calls) &&
               HasWorkersOfTwoModels(registry.workers)) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {

@@ -79,6 +79,8 @@ bool NonDurableChecker::IsFailureExplained(const SimulatedCall& call, FailureCod
       return has_other_worker;
     case FailureCode::kModelMismatch:
       return has_other_worker ||
+             (call.id && history_.GetRuns(call.id->job).empty() &&
+              !call.client->GetOptions().client.HasModel() && history_.MayNodeSeeTwoModels()) ||
              std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* other) {
                return other->GetOptions().client.model_id == kOtherModelId ||
                       other->HasChangedModel();

@@ -1,6 +1,7 @@
 #include "tools/simulator/run_history.h"
 
 #include <algorithm>
+#include <set>
 
 namespace hulmesh {
 
@@ -13,6 +14,13 @@ RunHistory::RunHistory(SimulatedCluster& cluster) : cluster_(cluster) {
   placements_.push_back({registry_.placements.GetCurrent().placement});
 }
 
+bool HasWorkersOfTwoModels(const WorkerTable& workers) {
+  std::set<std::string> model_keys;
+  for (const MachineId machine : workers.GetAttachedMachines().ToVector())
+    model_keys.insert(workers.GetWorker(machine).client.GetModelKey());
+  return model_keys.size() > 1;
+}
+
 void RunHistory::AddEntry(const LogEntry& entry) {
   if (const auto* record = std::get_if<EpochRecord>(&entry)) AddEpoch(*record);
   if (const auto* decision = std::get_if<CallDecided>(&entry)) AddOutcome(decision->outcome);
@@ -21,6 +29,7 @@ void RunHistory::AddEntry(const LogEntry& entry) {
   if (std::holds_alternative<PlacementSwitched>(entry)) {
     AddPlacementResult(registry_.placements.GetPreparation().request_id, /*is_installed=*/true);
   }
+  if (HasWorkersOfTwoModels(registry_.workers)) two_models_end_time_ = GetTime();
   registry_.ApplyEntry(entry);
   if (std::holds_alternative<PlacementSwitched>(entry)) {
     placements_.push_back({registry_.placements.GetCurrent().placement});
@@ -141,6 +150,11 @@ Epoch RunHistory::GetOldestEpoch(std::span<const MachineId> ranks) const {
     if (status.epoch != 0) oldest = std::min(oldest, status.epoch);
   }
   return oldest;
+}
+
+bool RunHistory::MayNodeSeeTwoModels() const {
+  return HasWorkersOfTwoModels(registry_.workers) ||
+         two_models_end_time_ >= GetTime() - kMaxLogDelay;
 }
 
 void RunHistory::AddEpoch(const EpochRecord& record) {

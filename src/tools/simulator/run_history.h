@@ -18,6 +18,10 @@ using WorkerIdentity = std::pair<std::string, ClientId>;
 
 [[nodiscard]] WorkerIdentity GetWorkerIdentity(const ClientDescription& client);
 
+// A job without a model of its own cannot start then. A dead worker counts until its restarted node
+// has stopped awaiting it.
+[[nodiscard]] bool HasWorkersOfTwoModels(const WorkerTable& workers);
+
 // The calls of a job from one start to the next.
 struct JobRun {
   CallIndex first_index = 0;
@@ -102,6 +106,8 @@ class RunHistory {
   [[nodiscard]] MemberBounds GetMemberBounds(Epoch first_epoch) const;
   // Returns the oldest epoch on which the nodes of `ranks` can still act.
   [[nodiscard]] Epoch GetOldestEpoch(std::span<const MachineId> ranks) const;
+  // Returns whether HasWorkersOfTwoModels holds for a state of the log that a node may still have.
+  [[nodiscard]] bool MayNodeSeeTwoModels() const;
 
   DiskFaults disk_faults;
   bool has_lacked_memory = false;
@@ -117,6 +123,7 @@ class RunHistory {
 
   SimulatedCluster& cluster_;
   Registry registry_;
+  Time two_models_end_time_ = Time::min();  // Of the latest entry that has followed such a state.
   std::vector<EpochRecord> epochs_;
   std::vector<Time> epoch_times_;
   std::vector<MachineSet> members_;  // Per epoch.
