@@ -26,3 +26,5 @@ A worker whose ranks serve different jobs has batches of about 20 ms on each. Th
 ## Test
 
 `ClientTest.LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob`, and `test_prefill_on_another_rank_of_a_worker_yields_to_a_high_priority_job` in `tests/client/test_job_isolation.py`.
+
+That test first limited the rows of a batch while its calls had different sizes. Delays of 0.5 s in six small calls then counted as a fixed cost, and failed 2 of 3 runs. Now each call has one row and exceeds a turn, so a delay cannot enlarge a batch.

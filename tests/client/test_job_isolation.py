@@ -114,30 +114,30 @@ def test_job_that_is_behind_gets_its_reply_first_and_starves_no_other(
 
 
 def test_prefill_on_another_rank_of_a_worker_yields_to_a_high_priority_job():
-    batch_sizes, prefill_token_count = [], 20000
+    """A call of one row exceeds a turn of 20 ms, so no delay can enlarge a batch. The
+    prefill outlasts the 64 batches for which the worker remembers another job."""
+    calls, prefill_token_count = [], 100
 
     def run_experts(layer, experts, row_counts, rows):
-        batch_sizes.append(len(rows))
-        time.sleep(len(rows) * 2e-4)
+        calls.append((layer, len(rows)))
+        is_decode_late = all(each == LARGE_LAYER for each, _ in calls[-16:])
+        time.sleep(2 if is_decode_late else 0.021)
         return rows
 
+    # A worker splits no 64 KiB of requests.
+    flags = {"experts": 4, "top_k": 1, "hidden": 32768, "expert_mode": "client"}
     with (
-        start_small_cluster("2x2x1", experts=4, top_k=1, expert_mode="client") as cluster,
+        start_small_cluster("2x2x1", **flags) as cluster,
         cluster.connect(batched_expert_fn=run_experts),
-        cluster.connect([2], durable=False, timeout=120) as prefill_client,
-        cluster.connect([3], durable=False, timeout=120, priority="high") as decode_client,
-        ThreadPoolExecutor() as executor,
+        cluster.connect([2], durable=False, timeout=300) as prefill_client,
+        cluster.connect([3], durable=False, timeout=300, priority="high") as decode_client,
     ):
         prefill_batch = make_batch(prefill_client.settings, prefill_token_count)
-        decode_batch = make_batch(decode_client.settings, 2)
+        decode_batch = make_batch(decode_client.settings, 1)
         prefill_batch[1][:], decode_batch[1][:] = 1, 0
-        for _ in range(20):
-            decode_client.exchange({3: decode_batch})
-        prefills = executor.submit(
-            lambda: [prefill_client.exchange({2: prefill_batch}) for _ in range(2)]
-        )
-        while not prefills.done():
-            decode_client.exchange({3: decode_batch})
-        prefills.result()
-    # A decode step waits for one batch, which should take about 20 ms. This limit takes 1 s.
-    assert max(batch_sizes) < prefill_token_count / 4
+        decode_client.exchange({3: decode_batch}, OTHER_LAYER)
+        prefill = prefill_client.submit({2: prefill_batch}, LARGE_LAYER)
+        while not prefill.done():
+            decode_client.exchange({3: decode_batch}, OTHER_LAYER)
+        prefill.result()
+    assert {row_count for _, row_count in calls} == {1}
