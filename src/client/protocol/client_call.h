@@ -162,6 +162,7 @@ class ClientCall {
 
   // Of a non-durable call.
   std::uint16_t open_call_count_ = 0;   // As in the Submit of all ranks.
+  LogPosition start_position_ = 0;      // The `min_start_position` of those Submits.
   std::optional<Failure> own_failure_;  // The first that a node or the client has found.
   NonDurableTotals totals_;             // Of the ranks that have finished, with the longest time.
   LogPosition min_start_position_ = 0;  // From the CallEnded with that failure.

@@ -152,6 +152,7 @@ void ClientSession::SendCalls(Time now) {
   // The caller, or the peers of one that has discarded it, may combine a dispatch only after the
   // next call.
   bool follows_open_dispatch = false;
+  bool follows_earlier_start = false;  // An undecided non-durable call runs under that start.
   const std::deque<CallPointer>& calls = calls_.GetCalls();
   for (std::size_t position = 0; position < std::min(calls.size(), kMaxOpenCallCount); ++position) {
     const CallPointer& call = calls[position];
@@ -161,6 +162,9 @@ void ClientSession::SendCalls(Time now) {
       model_change_serial_ = call->serial;
     }
     if (call->is_decided_) continue;
+    // It would restart the job, and a late node would run the earlier call with the new model.
+    if (!call->is_sent_ && follows_earlier_start) return;
+    follows_earlier_start |= call->is_sent_ && call->start_position_ < calls_.GetMinStartPosition();
     if (!call->is_complete) {
       byte_count += call->description.byte_count;
       const bool has_space =
@@ -197,6 +201,7 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
       const auto first = std::ranges::find_if(
           calls_.GetCalls(), [](const CallPointer& other) { return !other->is_stale_; });
       call->open_call_count_ = call_index + 1 - (*first)->id.value().index;
+      call->start_position_ = calls_.GetMinStartPosition();
     }
   }
   Submit submit{
@@ -213,7 +218,7 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
       .unresolved_end_index = has_peers_ ? call->unresolved_end_index_ : 0,
       .needs_join = has_peers_ && numbering_.NeedsJoin(),
       .open_call_count = call->open_call_count_,
-      .min_start_position = calls_.GetMinStartPosition(),
+      .min_start_position = call->start_position_,
       .has_high_priority = options_.has_high_priority,
       .role = description.role,
       .min_rank_count = description.min_rank_count};

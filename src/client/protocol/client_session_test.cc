@@ -33,7 +33,8 @@ class ClientSessionTest : public testing::Test, private SessionHost {
                            .ranks = MachineSet::MakeFull(rank_count).ToVector(),
                            .world = MachineSet::MakeFull(world_size),
                            .local_machines = {0, 1, 2, 3},
-                           .window = window};
+                           .window = window,
+                           .is_durable = is_durable_};
     world_ = options.world;
     sent_.resize(rank_count + 1);
     session_.emplace(std::move(options), static_cast<SessionHost&>(*this));
@@ -153,6 +154,7 @@ class ClientSessionTest : public testing::Test, private SessionHost {
   Epoch epoch_ = 0;
   std::set<MachineId> dead_machines_;
   std::vector<std::size_t> fetched_ranks_;
+  bool is_durable_ = true;
   std::optional<ClientSession> session_;
 
  private:
@@ -981,6 +983,25 @@ TEST_F(ClientSessionTest, FlagsCallAfterOutcomeUnknownThatPrecedesAResolvedOne) 
   EXPECT_THROW(ThrowError(calls[0]), OutcomeUnknown);
   AddCall();
   EXPECT_THAT(TakeUnresolvedEndIndexes(), ElementsAre(0, 0, 1));
+}
+
+TEST_F(ClientSessionTest, RestartsNoNonDurableJobWhileACallOfTheEarlierStartIsUndecided) {
+  is_durable_ = false;
+  ConnectSession(2, 2);
+  const CallPointer failed_call = AddCall();
+  session_->CancelCall(AddCall(), "was cancelled");
+  const CallPointer late_call = AddCall();
+  session_->HandleRowsComplete(*late_call, 0, kDigest, /*has_tokens=*/true);
+  Deliver(0, CallEnded{.call = {kJob, 2}, .digest = kDigest});
+  Deliver(0, CallEnded{{kJob, 0}, Failure{FailureCode::kModelMismatch}, 7});
+  EXPECT_THROW(ThrowError(failed_call), StepFailed);
+  AddCall();
+  EXPECT_THAT(TakeSubmittedIndexes(0), testing::Not(testing::Contains(3)));
+
+  session_->HandleRowsComplete(*late_call, 1, kDigest, /*has_tokens=*/true);
+  Deliver(1, CallEnded{.call = {kJob, 2}, .digest = kDigest});
+  EXPECT_TRUE(late_call->is_complete && !late_call->error);
+  EXPECT_THAT(TakeSent<Submit>(0), ElementsAre(testing::Field(&Submit::min_start_position, 7)));
 }
 
 }  // namespace
