@@ -35,3 +35,25 @@ def check_settings(settings: Any, flags: dict[str, int]) -> None:
         if actual_flags[name] != value:
             flag = f"--{name.replace('_', '-')} {actual_flags[name]}"
             raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")
+
+
+def check_other_models(status: dict[str, Any], slot_arrays: list[Any], model_id: str) -> None:
+    """Raises if all hosts of an expert serve other models, so that none can start for this one."""
+    model_ids: dict[int, set[str]] = {}
+    for job in status["jobs"]:
+        for rank in set(job["ranks"]) - {*job["lost_ranks"], *job["awaited_ranks"]}:
+            model_ids.setdefault(rank, set()).update(filter(None, [job["model_id"]]))
+    absent_ranks = {*status["absent_workers"], *status["dead_machines"]}
+    ranks = [
+        rank
+        for rank, each in sorted(model_ids.items())
+        if each and model_id not in each and rank not in absent_ranks
+    ]
+    for slots in slot_arrays:
+        if len(experts := np.setdiff1d(slots[slots >= 0], np.delete(slots, ranks, axis=0))):
+            hosts = [rank for rank in ranks if experts[0] in slots[rank]]
+            raise InvalidArgument(
+                f"this checkpoint has model_id={model_id}, but expert {experts[0]} is placed only "
+                f"on ranks {hosts}, and rank {hosts[0]} serves {min(model_ids[hosts[0]])}; start "
+                "this rank with that checkpoint, or first stop the engines that have it"
+            )

@@ -2,8 +2,11 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <cerrno>
 #include <cstdio>
 #include <fstream>
 #include <functional>
@@ -34,8 +37,29 @@ constexpr ControlGroupFiles kVersion1 = {":memory:",
 constexpr ControlGroupFiles kVersion2 = {
     "0::", "/sys/fs/cgroup", "memory.max", "memory.current", "inactive_file ", "active_file "};
 
-std::uint64_t ReadField(const std::filesystem::path& path, std::string_view label) {
+struct DescriptorLimitError : std::exception {};
+
+// Throws DescriptorLimitError. A file that cannot be opened for another reason is empty.
+std::ifstream OpenFile(const std::filesystem::path& path) {
   std::ifstream file(path);
+  if (!file && (errno == EMFILE || errno == ENFILE)) throw DescriptorLimitError();
+  return file;
+}
+
+// Returns the result of `measure`. While the process has no free descriptor, returns the previous
+// one of the same call site, or else the size of the host's memory.
+template <typename Measure>
+std::uint64_t MeasureOrRepeat(const Measure& measure) {
+  static std::atomic<std::uint64_t> latest_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  try {
+    return latest_bytes = measure();
+  } catch (const DescriptorLimitError&) {
+    return latest_bytes;
+  }
+}
+
+std::uint64_t ReadField(const std::filesystem::path& path, std::string_view label) {
+  std::ifstream file = OpenFile(path);
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with(label)) return std::strtoull(&line[label.size()], nullptr, 10);
   }
@@ -89,7 +113,7 @@ template <typename Resource>
 std::uint64_t MeasureResource(Resource resource, std::string_view label) {
   rlimit limit{};
   if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return UINT64_MAX;
-  return SubtractSaturating(limit.rlim_cur, ReadMemoryField("/proc/self/status", label));
+  return SubtractSaturating(limit.rlim_cur, ReadField("/proc/self/status", label) * 1024);
 }
 
 std::uint64_t MeasureResourceLimits() {
@@ -122,8 +146,8 @@ std::uint64_t MeasureReusableHeap() {
 // Returns the least share of the host and the control groups, for one of `process_count` processes.
 std::uint64_t MeasureLeastShare(int process_count, const ShareFunction& compute_share) {
   std::uint64_t bytes =
-      compute_share(ReadMemoryField("/proc/meminfo", "MemAvailable:"), process_count);
-  std::ifstream groups("/proc/self/cgroup");
+      compute_share(ReadField("/proc/meminfo", "MemAvailable:") * 1024, process_count);
+  std::ifstream groups = OpenFile("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     for (const ControlGroupFiles& files : {kVersion1, kVersion2}) {
       const std::size_t offset = line.find(files.controller);
@@ -135,15 +159,7 @@ std::uint64_t MeasureLeastShare(int process_count, const ShareFunction& compute_
   return bytes;
 }
 
-}  // namespace
-
-std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_view label) {
-  return ReadField(path, label) * 1024;
-}
-
-std::uint64_t MeasureMappableMemory() { return MeasureMemoryShare(1, 0); }
-
-std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes) {
+std::uint64_t MeasureShare(int process_count, std::uint64_t margin_bytes) {
   const auto compute_share = [&](std::uint64_t free_bytes, int count) {
     return std::min(free_bytes, margin_bytes) +
            SubtractSaturating(free_bytes, margin_bytes) / count;
@@ -151,20 +167,45 @@ std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes) 
   return std::min(MeasureLeastShare(process_count, compute_share), MeasureResourceLimits());
 }
 
+}  // namespace
+
+std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_view label) {
+  try {
+    return ReadField(path, label) * 1024;
+  } catch (const DescriptorLimitError&) {
+    return 0;
+  }
+}
+
+std::uint64_t MeasureMappableMemory() {
+  return MeasureOrRepeat([] { return MeasureShare(1, 0); });
+}
+
+std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes) {
+  return MeasureOrRepeat([&] { return MeasureShare(process_count, margin_bytes); });
+}
+
 std::uint64_t MeasureSharedMemory() {
   const auto select_shared = [](std::uint64_t free_bytes, int count) {
     return count > 1 ? free_bytes : UINT64_MAX;
   };
-  return MeasureLeastShare(2, select_shared);
+  return MeasureOrRepeat([&] { return MeasureLeastShare(2, select_shared); });
+}
+
+std::uint64_t MeasurePhysicalMemory() {
+  return MeasureOrRepeat([] {
+    return MeasureLeastShare(1, [](std::uint64_t free_bytes, int /*count*/) { return free_bytes; });
+  });
 }
 
 // The free heap counts only against resource limits, since malloc_trim returns it to the others.
 std::uint64_t MeasureAvailableMemory() {
-  const std::uint64_t physical_bytes =
-      MeasureLeastShare(1, [](std::uint64_t free_bytes, int /*count*/) { return free_bytes; });
-  const std::uint64_t resource_bytes = MeasureResourceLimits();
-  if (resource_bytes >= physical_bytes) return physical_bytes;
-  return std::min(physical_bytes, resource_bytes + MeasureReusableHeap());
+  return MeasureOrRepeat([] {
+    const std::uint64_t physical_bytes = MeasurePhysicalMemory();
+    const std::uint64_t resource_bytes = MeasureResourceLimits();
+    if (resource_bytes >= physical_bytes) return physical_bytes;
+    return std::min(physical_bytes, resource_bytes + MeasureReusableHeap());
+  });
 }
 
 }  // namespace hulmesh

@@ -19,6 +19,8 @@ namespace hulmesh {
 // Like MeasureMappableMemory, for one of `process_count` processes of the host. What a limit leaves
 // beyond `margin_bytes` is divided among those of them that it may apply to.
 [[nodiscard]] std::uint64_t MeasureMemoryShare(int process_count, std::uint64_t margin_bytes);
+// Like MeasureAvailableMemory, without the resource limits. It counts no untouched page as used.
+[[nodiscard]] std::uint64_t MeasurePhysicalMemory();
 // Like MeasureAvailableMemory, without the limits that apply only to this process.
 [[nodiscard]] std::uint64_t MeasureSharedMemory();
 

@@ -477,7 +477,9 @@ struct ExpertsLoaded {
 struct DispatchComplete {
   static constexpr auto kType = ClientMessageType::kDispatchComplete;
   CallIndex index = 0;
-  HULMESH_FIELDS(index)
+  // Nobody has compared their calls with the others', so the client refuses their requests.
+  MachineRanges lost_ranks;
+  HULMESH_FIELDS(index, lost_ranks)
 };
 
 // Answered with FetchRows in any order, possibly repeated, and then one FetchReply. Padding has

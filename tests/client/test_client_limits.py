@@ -5,6 +5,7 @@ import os
 import resource
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -168,6 +169,23 @@ def test_received_tokens_that_fit_no_memory_cost_one_step(token_count):
         receiver.wait_for_call()
 
 
+def test_dispatch_without_memory_to_decode_its_requests_refuses_them():  # JB1028
+    """The requests take about 10 MiB as messages, and over 20 MiB decoded."""
+    options = {"world": [0, 1], "model_id": "model", "timeout": 100}
+    with (
+        start_small_cluster("2x1x1", **FLAGS | {"hidden": 8}) as cluster,
+        ClientProcess(cluster, [0], **options) as receiver,
+        cluster.connect([1], **options) as sender,
+    ):
+        limit_process_memory(receiver.pid, 28)
+        receiver.start_call(dispatch_no_tokens)
+        batches = {1: make_batch_for_machine_0(sender, 100_000)}
+        handle = sender.dispatch(batches, allow_refused=True, label=0)
+        assert sender.combine({1: handle[1].x}, handle)[1].refused.all()
+        with pytest.raises(MemoryError):
+            receiver.wait_for_call()
+
+
 def test_connect_names_the_thread_that_it_cannot_start():
     script = """
 import resource, re
@@ -186,3 +204,75 @@ except hulmesh.Error as error:
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
         process = run_script(script, cluster.state_dir, preexec_fn=enlarge_stacks, env=environment)
     assert "cannot start the client's thread" in process.stdout
+
+
+PADDED_BATCH_SCRIPT = """
+sys.path.insert(0, sys.argv[1])
+import numpy as np
+from memory_limits import limit_process_memory
+
+def make_batches(token_count):
+    ids = np.full((token_count, 32), -1, np.int16)
+    ids[::1000, 0] = 3
+    batch = (np.full((token_count, 8), 0x3F80, np.uint16), ids, np.ones(ids.shape, np.float32))
+    return {0: batch, 1: batch}
+
+with hulmesh.connect(sys.argv[2], [0, 1]) as client:
+    client.exchange(make_batches(8))
+    batches = make_batches(131072)
+    limit_process_memory(os.getpid(), int(sys.argv[3]))
+    try:
+        client.exchange(batches)
+    except MemoryError:
+        pass
+    del batches
+    print(client.exchange(make_batches(8))[1].output[0, 0] > 0)
+"""
+
+
+def test_call_that_lacks_memory_for_its_expert_ids_fails_alone():  # JB1020
+    """The ids and weights of the batches take 48 MiB."""
+    with start_small_cluster("2x1x1", experts=32, top_k=32, hidden=8, fsync=False) as cluster:
+        for mebibytes in (32, 72, 96):
+            arguments = (Path(__file__).parents[1] / "support", cluster.state_dir, mebibytes)
+            process = run_script(PADDED_BATCH_SCRIPT, *arguments, timeout=200)
+            assert (process.returncode, process.stdout) == (0, "True\n")
+
+
+def test_client_without_a_free_descriptor_has_memory_for_its_outputs():  # JB1021
+    script = """
+import resource, numpy as np
+batch = (np.zeros((4096, 4096), np.uint16), np.full((4096, 4), -1), np.ones((4096, 4), np.float32))
+with hulmesh.connect(sys.argv[1], [0]) as client:
+    client.exchange({})
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+    print(client.exchange({0: batch})[0].output.shape)
+"""
+    with start_small_cluster("2x1x1", hidden=4096) as cluster:
+        assert run_script(script, cluster.state_dir, timeout=200).stdout == "(4096, 4096)\n"
+
+
+PIPELINING_SCRIPT = """
+import numpy as np
+token_count, steps = int(sys.argv[2]), []
+client = hulmesh.connect(sys.argv[1], [0], world=[0, 1], timeout=300)  # No step can start.
+ids = np.zeros((token_count, 4), np.int32) + np.arange(4)
+batch = (np.zeros((token_count, 4096), np.uint16), ids, np.ones(ids.shape, np.float32))
+try:
+    while len(steps) * token_count < 40960:  # The outputs would take 320 MiB.
+        steps.append(client.submit({0: batch}, copy=False))
+except MemoryError as error:
+    print(error, flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("token_count", [64, 1024])
+def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB1002
+    with (
+        create_control_group(200) as add_process,
+        start_small_cluster("2x1x1", hidden=4096) as cluster,
+    ):
+        options = {"preexec_fn": lambda: add_process(os.getpid()), "timeout": 200}
+        process = run_script(PIPELINING_SCRIPT, cluster.state_dir, token_count, **options)
+    assert "bytes of memory for rows" in process.stdout

@@ -1,12 +1,15 @@
 """A job gets only the terms of the model and the expert mode with which it has connected."""
 
 import contextlib
+import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import hulmesh
+from client_process import ClientProcess
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
@@ -16,6 +19,7 @@ from python_support import (
     run_scaling_expert,
     start_small_cluster,
     wait_for_member_count,
+    wait_until,
 )
 
 
@@ -203,3 +207,49 @@ def test_evicted_rank_gets_no_early_outputs_of_a_replaced_model():
         cluster.inject_fault("resume", machine=1)
         with pytest.raises((hulmesh.StepFailed, hulmesh.RankLost)):
             step.get_outputs()[1]
+
+
+def test_only_another_model_on_all_hosts_of_an_expert_excludes_a_model():  # CN414
+    from hulmesh._model_cluster import check_other_models
+    from hulmesh._placement import read_slot_arrays
+
+    def check_model():
+        check_other_models(cluster.get_status(), read_slot_arrays(first), "own")
+
+    def connect_worker(rank, model_id):
+        return cluster.connect([rank], expert_fn=print, model_id=model_id, durable=False)
+
+    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1, 1]]}
+    with start_small_cluster("3x1x1", **flags) as cluster, connect_worker(1, "other") as first:
+        check_model()  # A worker may still start on machine 2.
+        with connect_worker(2, "own"):
+            check_model()
+        with (
+            connect_worker(2, "other"),
+            pytest.raises(hulmesh.InvalidArgument, match=r"ranks \[1, 2\]"),
+        ):
+            check_model()
+
+
+def dispatch_batch(client, label):
+    """Returns the ranks whose tokens the client has received."""
+    handle = client.dispatch(make_batches(client, 8), label=label, allow_refused=True)
+    source_ranks = set(handle[client.ranks[0]].source_ranks.tolist())
+    combine_slot_terms(client, handle)
+    return source_ranks
+
+
+def test_dispatch_receives_no_row_of_a_peer_that_is_lost_before_the_comparison():  # JB1025
+    options = {"world": [0, 1], "model_id": "v1", "timeout": 300}
+    with (
+        start_small_cluster("2x1x1", expert_mode="client") as cluster,
+        cluster.connect([0], **options) as client,
+        ClientProcess(cluster, [1], **options) as peer,
+    ):
+        peer.start_call(dispatch_batch, 0)
+        assert dispatch_batch(client, 0) == peer.wait_for_call() == {0, 1}
+        peer.start_call(dispatch_batch, 7)
+        wait_until(lambda: cluster.get_status()["jobs"][0]["awaited"])  # Its tokens have arrived.
+        os.kill(peer.pid, signal.SIGKILL)
+        wait_until(lambda: cluster.get_status()["jobs"][0]["lost_ranks"])
+        assert dispatch_batch(client, 1) == {0}

@@ -14,11 +14,6 @@ constexpr std::size_t kWindowRankCount = 16;
 // A step that ends early has the rest of its zeros written under the session's lock.
 constexpr std::size_t kMaxDeferredPaddingBytes = 64 << 20;
 
-template <typename Element>
-ByteView ViewElements(std::span<const Element> elements) {
-  return {reinterpret_cast<const std::uint8_t*>(elements.data()), elements.size_bytes()};
-}
-
 }  // namespace
 
 std::uint64_t GetThreadSerial() {
@@ -37,7 +32,7 @@ void ClientStep::AssignBatches(const GroupDescription& group, std::span<const To
   for (const TokenBatch& batch : ordered) {
     if (batch.output.empty()) element_count += batch.token_count * hidden_size;
   }
-  const std::shared_ptr<void> output_storage = group.memory_pool->Allocate(2 * element_count);
+  const std::shared_ptr<void> output_storage = group.memory_pool->AllocateOutput(2 * element_count);
   std::span unassigned(static_cast<std::uint16_t*>(output_storage.get()), element_count);
   const std::size_t token_bytes = settings.GetRowBytes(dtype) + 2 * hidden_size;
   const std::size_t padding_bytes = GetPaddingTokenBytes(settings.top_k, group.data_thread_count);

@@ -13,6 +13,11 @@
 
 namespace hulmesh::internal {
 
+template <typename Element>
+ByteView ViewElements(std::span<const Element> elements) {
+  return {reinterpret_cast<const std::uint8_t*>(elements.data()), elements.size_bytes()};
+}
+
 // The layers and experts of one rank's two-call requests. None is dropped while the lease exists.
 using ExpertLease = std::set<std::pair<std::size_t, ExpertId>>;
 
@@ -22,6 +27,7 @@ struct RequestBuffer {
   MessageLog messages;
   std::shared_ptr<const ExpertLease> lease;
   std::exception_ptr error;  // Further requests did not fit the memory, and were refused.
+  MachineRanges lost_ranks;  // As in DispatchComplete.
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.
@@ -39,7 +45,7 @@ struct RankStep {
   ByteView rows;
   ByteView scales;
   std::uint32_t first_token = 0;
-  Bytes row_copy;                            // Holds them once the caller's memory is released.
+  std::shared_ptr<void> row_copy;            // Holds them once the caller's memory is released.
   std::vector<std::uint32_t> routed_tokens;  // The indexes of those that are not padding.
   std::size_t sent_count = 0;                // Of `routed_tokens`.
   std::vector<ExpertId> expert_ids;

@@ -829,6 +829,33 @@ TEST_F(ClientTest, LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob) {
   EXPECT_THAT(row_counts, ElementsAre(1, 1, 1));
 }
 
+TEST_F(ClientTest, MergesTheQueuedRequestsOfInterleavedJobs) {
+  constexpr int kRequestCount = 200;
+  std::size_t max_row_count = 0;
+  Connect({.expert_function =
+               [&](const ExpertBatch& batch) {
+                 max_row_count = std::max(max_row_count, batch.row_count);
+                 // A turn then has one set. Later calls are fast, so the test ends soon.
+                 if (max_row_count == 1)
+                   std::this_thread::sleep_for(internal::BatchWaitPolicy::kMaxTurnTime);
+               },
+           .expert_concurrency = 1});
+  const Bytes row = MakeRow(kOne, hidden_size_);
+  for (int index = 0; index < kRequestCount; ++index) {
+    nodes_[0]->Send(ExpertRequest{.request_id = static_cast<std::uint64_t>(index),
+                                  .call = {kJob + index % 2, 0},
+                                  .slots = {{0, 0, 1}},
+                                  .row = row,
+                                  .model_hash = model_hash_});
+  }
+  nodes_[0]->Send(ExpertBatchEnd{});
+  std::set<std::uint64_t> request_ids;
+  while (request_ids.size() < kRequestCount)
+    ASSERT_TRUE(request_ids.insert(nodes_[0]->Receive<ExpertReply>().request_id).second);
+  client_->Abort();
+  EXPECT_GT(max_row_count, 1);
+}
+
 TEST_F(ClientTest, NeitherReadsNorSendsTheRowsOfPadding) {
   hidden_size_ = 2048;  // A row fills a page.
   Connect();

@@ -6,6 +6,9 @@
 
 namespace hulmesh::internal {
 
+// A batch for the experts consists of sets of requests with about this many bytes of rows.
+inline constexpr std::size_t kRequestSetBytes = 64 << 10;
+
 // The rows of some requests. They stay in the connection's shared memory until a thread is about to
 // run their experts, or the node needs the space. Thread-safe, except for AddRow.
 class RequestRows {
@@ -59,6 +62,11 @@ class ExpertRequests {
   // Requires the second constructor, and that the owner of its `rows` has the row of `request`.
   void Add(const ExpertRequest& request);
   void Append(ExpertRequests other);
+  // Returns whether `other`, of the same job, fits this set and would be scheduled like it.
+  [[nodiscard]] bool CanJoinSet(const ExpertRequests& other) const {
+    return byte_count_ + other.byte_count_ <= kRequestSetBytes && GetLayer() == other.GetLayer() &&
+           model_hash_ == other.model_hash_;
+  }
   // Moves a row for each slot to `buffer`, sorted by layer, dtype and expert. Returns the index in
   // GetSlots of each of those rows.
   [[nodiscard]] std::vector<std::uint32_t> GroupRows(const ClusterSettings& settings,

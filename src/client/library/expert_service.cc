@@ -16,6 +16,9 @@ constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
 // A thread keeps buffers up to this size, whose allocation is a noticeable part of their batch.
 constexpr std::size_t kMaxKeptBufferBytes = 512 << 10;
 constexpr std::size_t kMaxCancelledRangeCount = 4096;
+// Each batch scans the queued sets, and interleaved jobs arrive as one set for each request. So a
+// queue of this length fills each job's latest set.
+constexpr std::size_t kMinMergedSetCount = 64;
 constexpr int kMaxSkipCount = 2;  // Without it, jobs that stay at one layer could starve others.
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
@@ -89,6 +92,18 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
     RecordJob(requests.GetJob());
     if (!requests.HasHighPriority())
       rank.layers.RecordArrival(requests.GetJob(), requests.GetLayer());
+    if (rank.requests.size() >= kMinMergedSetCount) {
+      const auto latest = std::find_if(rank.requests.rbegin(), rank.requests.rend(),
+                                       [&](const QueuedRequests& queued) {
+                                         return queued.requests.GetJob() == requests.GetJob();
+                                       });
+      if (latest != rank.requests.rend() &&
+          latest->connection_generation == connection_generation && latest->lease == rank.lease &&
+          latest->requests.CanJoinSet(requests)) {
+        latest->requests.Append(std::move(requests));
+        continue;
+      }
+    }
     rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
   }
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);

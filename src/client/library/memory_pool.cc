@@ -2,10 +2,14 @@
 
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
+#include <map>
 #include <mutex>
+#include <utility>
 
 #include "base/backlog_copy.h"
 #include "io/memory_usage.h"
@@ -32,19 +36,79 @@ std::mutex& GetPoolMutex() {
     pthread_atfork([] { GetPoolMutex().lock(); }, [] { GetPoolMutex().unlock(); },
                    [] { GetPoolMutex().unlock(); });
 
+// The bytes that the users of all pools' mappings will write, by address. Guarded by GetPoolMutex.
+struct Reservations {
+  std::map<void*, std::size_t> byte_counts;
+  std::size_t total_bytes = 0;
+};
+
+Reservations& GetReservations() {
+  static auto* const reservations = new Reservations;
+  return *reservations;
+}
+
+// The kernel counts a page against the host or a control group only once it is written.
+std::uint64_t MeasureUnreservedMemory() {
+  const std::size_t page_bytes = sysconf(_SC_PAGESIZE);
+  std::uint64_t unwritten_bytes = 0;
+  {
+    const std::lock_guard lock(GetPoolMutex());
+    std::vector<unsigned char> page_flags;
+    for (const auto& [address, byte_count] : GetReservations().byte_counts) {
+      page_flags.assign((byte_count + page_bytes - 1) / page_bytes, 0);
+      mincore(address, byte_count, page_flags.data());
+      unwritten_bytes += page_bytes * std::ranges::count_if(page_flags, [](unsigned char flags) {
+                           return (flags & 1) == 0;
+                         });
+    }
+  }
+  const std::uint64_t physical_bytes = MeasurePhysicalMemory();
+  return std::min(MeasureMappableMemory(),
+                  physical_bytes - std::min(physical_bytes, unwritten_bytes));
+}
+
+// Returns whether the process can write `byte_count` bytes more than it has reserved.
+bool AdmitBytes(std::size_t byte_count, bool is_output) {
+  static std::atomic<std::size_t> unmeasured_bytes = 0;  // Of outputs.
+  if ((is_output ? unmeasured_bytes += byte_count : byte_count) < kMinAdmittedBytes) return true;
+  std::unique_lock lock(GetPoolMutex());
+  const std::size_t reserved_bytes = GetReservations().total_bytes;
+  lock.unlock();
+  const bool is_admitted = byte_count + kMarginBytes + reserved_bytes <= MeasureMappableMemory() ||
+                           byte_count + kMarginBytes <= MeasureUnreservedMemory();
+  if (is_admitted) unmeasured_bytes = 0;
+  return is_admitted;
+}
+
 }  // namespace
 
 void MemoryPool::Unmapper::operator()(void* address) const { munmap(address, byte_count); }
 
-std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::size_t written_bytes) {
+std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::size_t written_bytes,
+                                                bool is_output) {
   if (byte_count < kMinPooledBytes) {
     return {operator new(byte_count), [](void* address) { operator delete(address); }};
   }
   // Pages that are never touched cost nothing, and steps of similar sizes share a size class.
   Mapping mapping = TakeFreeMapping(std::bit_ceil(byte_count));
-  if (!mapping) mapping = CreateMapping(byte_count, written_bytes);
-  const Unmapper unmapper = mapping.get_deleter();
+  if (mapping && written_bytes > mapping.get_deleter().admitted_bytes &&
+      !AdmitBytes(written_bytes - mapping.get_deleter().admitted_bytes, is_output)) {
+    ReturnMapping(std::exchange(mapping, {nullptr, Unmapper{0}}));
+  }
+  if (!mapping) mapping = CreateMapping(byte_count, written_bytes, is_output);
+  Unmapper unmapper = mapping.get_deleter();
+  unmapper.admitted_bytes = std::max(unmapper.admitted_bytes, written_bytes);
+  {
+    const std::lock_guard lock(GetPoolMutex());
+    GetReservations().byte_counts.emplace(mapping.get(), written_bytes);
+    GetReservations().total_bytes += written_bytes;
+  }
   return {mapping.release(), [weak_pool = weak_from_this(), unmapper](void* address) {
+            {
+              const std::lock_guard lock(GetPoolMutex());
+              Reservations& reservations = GetReservations();
+              reservations.total_bytes -= reservations.byte_counts.extract(address).mapped();
+            }
             Mapping returned(address, unmapper);
             if (const auto pool = weak_pool.lock()) pool->ReturnMapping(std::move(returned));
           }};
@@ -65,10 +129,10 @@ MemoryPool::Mapping MemoryPool::TakeFreeMapping(std::size_t byte_count) {
 }
 
 // In a control group, the mapping would succeed and the kernel would kill the process later.
-MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_t written_bytes) {
+MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_t written_bytes,
+                                              bool is_output) {
   for (const std::size_t size : {std::bit_ceil(byte_count), byte_count}) {
-    if (written_bytes < kMinAdmittedBytes ||
-        written_bytes + kMarginBytes <= MeasureMappableMemory()) {
+    if (AdmitBytes(written_bytes, is_output)) {
       void* const address =
           mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
       if (address != MAP_FAILED) {
@@ -81,7 +145,7 @@ MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_
   }
   throw OutOfMemory(fmt::format(
       "the client needs {} bytes of memory for rows, but its process has {} bytes available",
-      byte_count + kMarginBytes, MeasureMappableMemory()));
+      byte_count + kMarginBytes, MeasureUnreservedMemory()));
 }
 
 void MemoryPool::UnmapFreeMappings() {

@@ -25,6 +25,10 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
   [[nodiscard]] std::shared_ptr<void> Allocate(std::size_t byte_count) {
     return AllocateBytes(byte_count, byte_count);
   }
+  // The same for a step's outputs. Many can wait unwritten, so small ones are admitted too.
+  [[nodiscard]] std::shared_ptr<void> AllocateOutput(std::size_t byte_count) {
+    return AllocateBytes(byte_count, byte_count, /*is_output=*/true);
+  }
   // The same for memory that is rarely written, and so needs only address space.
   [[nodiscard]] std::shared_ptr<void> AllocateSparse(std::size_t byte_count) {
     return AllocateBytes(byte_count, 0);
@@ -35,14 +39,16 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
  private:
   struct Unmapper {
     std::size_t byte_count;
+    std::size_t admitted_bytes = 0;  // The most that any of its users was to write.
     void operator()(void* address) const;
   };
   using Mapping = std::unique_ptr<void, Unmapper>;
 
-  std::shared_ptr<void> AllocateBytes(std::size_t byte_count, std::size_t written_bytes);
+  std::shared_ptr<void> AllocateBytes(std::size_t byte_count, std::size_t written_bytes,
+                                      bool is_output = false);
   // Returns null if there is none of this size.
   Mapping TakeFreeMapping(std::size_t byte_count);
-  Mapping CreateMapping(std::size_t byte_count, std::size_t written_bytes);
+  Mapping CreateMapping(std::size_t byte_count, std::size_t written_bytes, bool is_output);
   void UnmapFreeMappings();
   void ReturnMapping(Mapping mapping);
 

@@ -16,9 +16,9 @@ void MessageStream::Append(ByteView bytes) {
   if (!bytes.empty()) CopyBytes(bytes, AppendSpace(bytes.size()));
 }
 
-void MessageStream::AppendBorrowed(ByteView bytes) {
+void MessageStream::AppendBorrowed(ByteView bytes, std::shared_ptr<const void> owner) {
   if (!HasOutput()) bytes = bytes.subspan(shared_.Write(bytes));
-  if (!bytes.empty()) output_.push_back({.unwritten = bytes});
+  if (!bytes.empty()) output_.push_back({.unwritten = bytes, .owner = std::move(owner)});
 }
 
 std::uint8_t* MessageStream::AppendSpace(std::size_t byte_count) {
@@ -43,7 +43,7 @@ std::uint8_t* MessageStream::AppendSpace(std::size_t byte_count) {
 
 void MessageStream::CopyBorrowedBytes() {
   for (Segment& segment : output_) {
-    if (!segment.owned.empty()) continue;
+    if (!segment.owned.empty() || segment.owner) continue;
     segment.owned.assign(segment.unwritten.begin(), segment.unwritten.end());
     segment.unwritten = segment.owned;
   }

@@ -36,8 +36,9 @@ class MessageStream {
 
   // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.
   void Append(ByteView bytes);
-  // The same without that copy: `bytes` must stay valid until they are written or copied.
-  void AppendBorrowed(ByteView bytes);
+  // The same without that copy: `bytes` must stay valid until they are written or copied. Those
+  // that an `owner` keeps valid are never copied.
+  void AppendBorrowed(ByteView bytes, std::shared_ptr<const void> owner = nullptr);
   void CopyBorrowedBytes();
   // Appends `byte_count` bytes, which the caller fills in before its next call.
   [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
@@ -65,6 +66,7 @@ class MessageStream {
   struct Segment {
     Bytes owned;
     ByteView unwritten;  // Points into `owned`, unless that is empty.
+    std::shared_ptr<const void> owner;
   };
 
   FileDescriptor socket_;

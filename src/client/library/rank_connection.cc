@@ -16,8 +16,6 @@ namespace {
 constexpr std::size_t kRowsMessageBytes = 128 << 10;
 // The same for replies, each of which costs the node a round of its event loop.
 constexpr std::size_t kReplyPartBytes = 1 << 20;
-// A batch for the experts consists of sets of requests with about this many bytes of rows.
-constexpr std::size_t kRequestSetBytes = 64 << 10;
 
 // Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
 // The rings of all ranks take at most a quarter of the available memory.
@@ -41,6 +39,31 @@ const ExpertRequest& DecodeExpertRequest(ByteView body, const ClusterSettings& s
       "expert request with a row of {} bytes does not fit row_bytes={} or top_k={}",
       request.row.size(), row_bytes, settings.top_k);
   return request;
+}
+
+// Appends `submit` as if it had the expert ids and the weights of `rank`, which `step` owns. They
+// are not copied, since no thread could report a failed allocation in the middle of a call.
+void AppendSubmit(const Submit& submit, RankStep& rank, const StepPointer& step,
+                  MessageStream& stream) {
+  const auto weights = std::make_shared<const std::vector<float>>(std::move(rank.weights));
+  const std::size_t byte_count = Encode(Submit::kType, submit).size() +
+                                 std::span(rank.expert_ids).size_bytes() +
+                                 std::span(*weights).size_bytes();
+  Bytes head = Encode(static_cast<std::uint32_t>(byte_count), Submit::kType);
+  const auto append_vector = [&](const auto& elements, std::shared_ptr<const void> owner) {
+    Writer(head).Write(static_cast<std::uint32_t>(elements.size()));
+    stream.Append(head);
+    head.clear();
+    stream.AppendBorrowed(ViewElements(std::span(elements)), std::move(owner));
+  };
+  const auto append_field = [&](const auto& field) {
+    const void* const address = &field;
+    if (address == &submit.expert_ids) return append_vector(std::as_const(rank.expert_ids), step);
+    if (address == &submit.weights) return append_vector(*weights, weights);
+    Writer(head).Write(field);
+  };
+  submit.VisitFields([&](const auto&... fields) { (append_field(fields), ...); });
+  stream.Append(head);
 }
 
 }  // namespace
@@ -134,13 +157,15 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                            "unexpected request to load experts");
       return events.load_requests.push_back(Decode<LoadExperts>(message.body));
-    case ClientMessageType::kDispatchComplete:
-      if (const auto found = dispatches_.find(Decode<DispatchComplete>(message.body).index);
-          found != dispatches_.end()) {
+    case ClientMessageType::kDispatchComplete: {
+      auto completion = Decode<DispatchComplete>(message.body);
+      if (const auto found = dispatches_.find(completion.index); found != dispatches_.end()) {
         found->second.is_complete = true;
+        found->second.lost_ranks = std::move(completion.lost_ranks);
         RefuseIfComplete(found);
       }
       [[fallthrough]];
+    }
     default:
       events.messages.insert(events.messages.end(), encoded.begin(), encoded.end());
   }
@@ -268,10 +293,7 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
   }
   RankStep& rank = step->rank_steps[index_];
   submit.token_count = rank.results.GetOutput().token_count;
-  submit.expert_ids = std::move(rank.expert_ids);
-  submit.weights = std::move(rank.weights);
-  stream_->Append(EncodeClientMessage(submit));
-  rank.expert_ids = std::move(submit.expert_ids);
+  AppendSubmit(submit, rank, step, *stream_);
   if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
   if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
   if (rank.results.GetMissingCount() == 0) return true;
@@ -299,7 +321,7 @@ void RankConnection::Write() {
   while (!uploads_.empty() && !stream_->HasOutput()) {
     QueueRows(uploads_.front());
     const RankStep& rank = uploads_.front().step->rank_steps[index_];
-    if (!rank.row_copy.empty()) stream_->CopyBorrowedBytes();  // The step may be gone before them.
+    if (rank.row_copy) stream_->CopyBorrowedBytes();  // The step may be gone before them.
     if (rank.rows.empty()) uploads_.pop_front();
     stream_->Flush();
   }
@@ -335,20 +357,25 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
   rank.sent_count += tokens.size();
   if (rank.sent_count < rank.routed_tokens.size()) return;
   rank.rows = rank.scales = {};
-  if (rank.row_copy.empty()) rank.upload_end = Clock::now();
+  if (!rank.row_copy) rank.upload_end = Clock::now();
 }
 
 void RankConnection::CopyUnsentRows(ClientStep& step) {
   RankStep& rank = step.rank_steps[index_];
   if (stream_) stream_->CopyBorrowedBytes();
-  if (rank.rows.empty() || !rank.row_copy.empty()) return;
+  if (rank.rows.empty() || rank.row_copy) return;
   const std::uint32_t first_token = rank.routed_tokens[rank.sent_count];
-  const std::size_t offset = first_token - std::exchange(rank.first_token, first_token);
-  rank.rows = rank.rows.subspan(offset * GetInputRowBytes(step));
-  rank.scales = rank.scales.subspan(offset * (GetRowBytes(step) - GetInputRowBytes(step)));
-  rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
-  rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
-  rank.rows = ByteView(rank.row_copy).first(rank.rows.size());
+  const std::size_t offset = first_token - rank.first_token;
+  const ByteView rows = rank.rows.subspan(offset * GetInputRowBytes(step));
+  const ByteView scales =
+      rank.scales.subspan(offset * (GetRowBytes(step) - GetInputRowBytes(step)));
+  rank.row_copy = group_.memory_pool->Allocate(rows.size() + scales.size());
+  auto* const copy = static_cast<std::uint8_t*>(rank.row_copy.get());
+  CopyBytes(rows, copy);
+  CopyBytes(scales, copy + rows.size());
+  rank.first_token = first_token;
+  rank.rows = {copy, rows.size()};
+  rank.scales = {copy + rows.size(), scales.size()};
 }
 
 void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
@@ -370,7 +397,7 @@ RequestBuffer RankConnection::CollectDispatch(CallIndex index) {
   auto entry = dispatches_.extract(index);
   if (!entry) return {generation_};
   return {generation_, std::move(entry.mapped().requests), std::move(entry.mapped().lease),
-          entry.mapped().error};
+          entry.mapped().error, std::move(entry.mapped().lost_ranks)};
 }
 
 void RankConnection::RefuseDispatch(CallIndex index) {

@@ -61,7 +61,8 @@ class RankConnection {
   void StartWriting();
   [[nodiscard]] bool HasUnsentMessages();
 
-  // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged.
+  // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged,
+  // or it throws OutOfMemory.
   void ReleaseStep(ClientStep& step, bool continues);
   // Returns the two-call requests of the call `index`. Later ones are refused.
   [[nodiscard]] RequestBuffer CollectDispatch(CallIndex index);
@@ -84,6 +85,7 @@ class RankConnection {
     MessageLog requests;
     std::shared_ptr<ExpertLease> lease;  // Null unless the client drops experts.
     std::exception_ptr error;            // As in RequestBuffer.
+    MachineRanges lost_ranks;
     bool is_complete = false;
     bool is_refused = false;
   };

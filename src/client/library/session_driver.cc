@@ -183,7 +183,14 @@ void SessionDriver::DiscardStep(ClientStep& step) {
   session_.DiscardCall(step);
   step.FinishPadding();
   for (std::size_t index = 0; index < step.rank_steps.size(); ++index) {
-    connections_[index].ReleaseStep(step, /*continues=*/true);
+    try {
+      connections_[index].ReleaseStep(step, /*continues=*/true);
+    } catch (const OutOfMemory& error) {
+      // Its completion releases the rows of all ranks.
+      const std::deque<CallPointer>& calls = session_.GetCalls();
+      const CallPointer call = *std::ranges::find(calls, &step, &CallPointer::get);
+      session_.CancelCall(call, fmt::format("was discarded with unsent rows: {}", error.what()));
+    }
     if (!step.id) continue;
     connections_[index].RefuseDispatch(step.id->index);
     MarkForWriting(index);

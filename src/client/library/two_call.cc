@@ -42,23 +42,21 @@ void AssignRows(std::span<const ExpertRequest> requests, OpenRequests& open_requ
   }
 }
 
-// Refuses the requests of another dtype than `dtype`, unless all have that other one.
+// Refuses the requests of lost ranks. The others have one dtype, which replaces `dtype`.
 ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype,
                               const RequestBuffer& buffer, RankConnection& connection,
                               OpenRequests& open_requests) {
+  if (buffer.error) std::rethrow_exception(buffer.error);
   const ClusterSettings& settings = group.settings;
   std::vector<ExpertRequest> requests;
-  buffer.messages.ForEach([&](const ClientMessageView& message) {
-    requests.push_back(Decode<ExpertRequest>(message.body));
-  });
-  if (!requests.empty() &&
-      std::ranges::find(requests, dtype, &ExpertRequest::dtype) == requests.end()) {
-    dtype = requests.front().dtype;
-  }
   Bytes refusals;
-  std::erase_if(requests, [&](const ExpertRequest& request) {
-    if (request.dtype != dtype) AppendClientMessage(MakeRefusal(request), refusals);
-    return request.dtype != dtype;
+  buffer.messages.ForEach([&](const ClientMessageView& message) {
+    auto request = Decode<ExpertRequest>(message.body);
+    const bool has_other_dtype = !requests.empty() && request.dtype != dtype;
+    if (buffer.lost_ranks.Contains(request.source) || has_other_dtype)
+      return AppendClientMessage(MakeRefusal(request), refusals);
+    dtype = request.dtype;
+    requests.push_back(std::move(request));
   });
   if (!refusals.empty()) connection.SendReplies(buffer.connection_generation, refusals);
   open_requests.connection_generation = buffer.connection_generation;
@@ -68,7 +66,6 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
            std::tie(right.source, right.token_index, right.request_id);
   });
   AssignRows(requests, open_requests);
-  if (buffer.error) std::rethrow_exception(buffer.error);
   const std::size_t row_count = requests.empty() ? 0 : open_requests.rows.back() + 1;
   const std::size_t top_k = settings.top_k;
   ReceivedTokens tokens{.row_count = row_count, .dtype = ConvertDtype(dtype)};
@@ -146,6 +143,12 @@ void CollectRequests(const GroupDescription& group, ConnectionPool& connections,
                                        step.open_requests[index]);
     } catch (const std::exception&) {
       errors[index] = std::current_exception();
+      // The decoded requests may be incomplete. The node ignores a second reply.
+      step.open_requests[index] = {};
+      buffer.messages.ForEach([&](const ClientMessageView& message) {
+        const ExpertReply refusal = MakeRefusal(Decode<ExpertRequest>(message.body));
+        connections[index].SendReplies(buffer.connection_generation, EncodeClientMessage(refusal));
+      });
     }
     received[index].rank = group.ranks[index];
   });

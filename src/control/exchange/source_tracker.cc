@@ -72,6 +72,8 @@ void SourceTracker::Stop() {
 
 void SourceTracker::HandleBarrier() {
   if (phase_ == Phase::kStopped || std::exchange(has_passed_barrier_, true)) return;
+  if (const Job* job = context_.registry.jobs.FindJob(tag_.job))
+    barrier_lost_ranks_ = MachineRanges(job->GetWorld() - job->GetCallRanks(tag_.index));
   context_.shards.BroadcastCommand(shard_command::PassBarrier{id_.call});
   MarkChanged();
 }
@@ -146,7 +148,8 @@ void SourceTracker::HandleEvent(std::size_t /*shard_index*/,
 void SourceTracker::HandleEvent(std::size_t /*shard_index*/,
                                 const shard_event::BarrierPassed& /*event*/) {
   if (++barrier_shard_count_ < context_.shards.GetCount() || phase_ == Phase::kStopped) return;
-  context_.send_to_client(connection_, EncodeClientMessage(DispatchComplete{tag_.index}));
+  context_.send_to_client(connection_,
+                          EncodeClientMessage(DispatchComplete{tag_.index, barrier_lost_ranks_}));
   MarkChanged();
 }
 

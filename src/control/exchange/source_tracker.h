@@ -71,6 +71,7 @@ class SourceTracker {
   std::optional<Epoch> round_epoch_;  // Set once the shards have a round in this epoch.
   bool has_sent_seal_ = false;        // In this epoch.
   bool has_passed_barrier_ = false;
+  MachineRanges barrier_lost_ranks_;     // Those that the barrier has not awaited.
   std::size_t barrier_shard_count_ = 0;  // The shards that have passed it.
 };
 
