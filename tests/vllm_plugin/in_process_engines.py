@@ -21,6 +21,7 @@ from vllm_support import EXPERT_COUNT, PROMPTS, save_random_checkpoint, wait_unt
 
 import hulmesh
 
+SIZES = {"experts": EXPERT_COUNT, "top_k": 3, "hidden": 128, "layers": 2}
 OPTIONS = {
     "distributed_executor_backend": "uni",
     "enable_prefix_caching": False,
@@ -147,14 +148,22 @@ def check_truncated_checkpoint(model, cluster):
         assert torch.equal(score_prompt(engine), expected)
 
 
+def check_other_model(model, cluster):  # CN414
+    with (
+        hulmesh.LocalCluster("2x1x1", expert_mode="client", **SIZES) as cluster,
+        hulmesh.connect(cluster.state_dir, [1], expert_fn=print, model_id="other"),
+        pytest.raises(hulmesh.InvalidArgument, match="rank 1 serves other"),
+    ):
+        create_engine(model, cluster)
+
+
 def main():
     directory = Path(sys.argv[1])
-    sizes = {"experts": EXPERT_COUNT, "top_k": 3, "hidden": 128, "layers": 2}
     for name in sys.argv[2:]:
         model = save_random_checkpoint(directory / name / "model")
         error = None
         try:
-            with hulmesh.LocalCluster("1x1x1", expert_mode="client", copies=1, **sizes) as cluster:
+            with hulmesh.LocalCluster("1x1x1", expert_mode="client", copies=1, **SIZES) as cluster:
                 globals()[f"check_{name}"](model, cluster)
         except (Exception, pytest.fail.Exception):
             error = traceback.format_exc()

@@ -2,9 +2,7 @@
 
 import contextlib
 import json
-import urllib.error
 
-import pytest
 import torch
 import transformers
 from vllm_support import (
@@ -20,8 +18,8 @@ from vllm_support import (
 import hulmesh
 
 
-def save_model(path, seed):
-    torch.manual_seed(seed)
+def save_model(path):
+    torch.manual_seed(0)
     config = transformers.OlmoeConfig(
         vocab_size=256,
         hidden_size=128,
@@ -39,12 +37,12 @@ def save_model(path, seed):
 
 
 @contextlib.contextmanager
-def start_engine_and_expert_server(tmp_path, environment, model, expert_server_model):
+def start_engine_and_expert_server(tmp_path, environment, model):
     sizes = {"experts": 4, "top_k": 2, "hidden": 128, "layers": 2}
     with hulmesh.LocalCluster("2x1x1", expert_mode="client", **sizes) as cluster:
         options = json.dumps({"state_dir": str(cluster.state_dir), "rank": 1})
         flags = ("--load-format=hulmesh", f"--model-loader-extra-config={options}")
-        server_arguments = ("hulmesh.vllm.expert_server", expert_server_model, "--rank=0")
+        server_arguments = ("hulmesh.vllm.expert_server", model, "--rank=0")
         server_arguments += (f"--state-dir={cluster.state_dir}",)
         with (
             start_plain_server(tmp_path, environment, model, *flags) as engine,
@@ -54,13 +52,10 @@ def start_engine_and_expert_server(tmp_path, environment, model, expert_server_m
 
 
 def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
-    model = save_model(tmp_path / "model", seed=0)
+    model = save_model(tmp_path / "model")
     environment = make_environment(tmp_path)
     with (
-        start_engine_and_expert_server(tmp_path, environment, model, model) as (
-            engine,
-            expert_server,
-        ),
+        start_engine_and_expert_server(tmp_path, environment, model) as (engine, expert_server),
         start_plain_server(tmp_path, environment, model) as plain,
     ):
         expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
@@ -72,16 +67,3 @@ def test_engine_beside_an_expert_server_answers_as_plain_vllm(tmp_path):
     assert expert_server.process.returncode == 0
     assert "Hulmesh:" not in plain.read_log()
     assert_equal_within_rounding(*answers)
-
-
-# It waits for the timeout of a request.
-@pytest.mark.xfail(run=False, raises=TimeoutError, reason="CN414: engines start in any order")
-def test_engine_whose_peer_has_another_checkpoint_fails_its_request(tmp_path, monkeypatch):
-    models = [save_model(tmp_path / f"model{seed}", seed) for seed in (0, 1)]
-    environment = make_environment(tmp_path)
-    with start_engine_and_expert_server(tmp_path, environment, *models) as (engine, expert_server):
-        expert_server.wait_for_log("rank=0 serves model_id=olmoe-")
-        engine.wait_for_port()
-        monkeypatch.setattr("vllm_support.TIMEOUT_SECONDS", 60)
-        with pytest.raises(urllib.error.HTTPError):
-            complete_prompt(engine.get_url(), PROMPTS[0])

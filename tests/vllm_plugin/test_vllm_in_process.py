@@ -14,6 +14,7 @@ CHECK_NAMES = (
     "copied_experts",
     "changed_layer",
     "truncated_checkpoint",
+    "other_model",
 )
 
 

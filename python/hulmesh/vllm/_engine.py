@@ -14,7 +14,8 @@ from vllm.model_executor.layers.fused_moe.runner.moe_runner import MoERunner
 from vllm.model_executor.models.transformers.moe import TransformersMoERunner
 
 from hulmesh._arguments import Batches
-from hulmesh._model_cluster import check_settings, start_model_cluster
+from hulmesh._cluster_directory import read_status
+from hulmesh._model_cluster import check_other_models, check_settings, start_model_cluster
 from hulmesh._placement import list_rank_experts, read_slot_arrays
 from hulmesh.client import Client, connect
 from hulmesh.errors import ClientRejected, Error, ExpertFailed, InvalidArgument
@@ -153,8 +154,21 @@ class Engine:
             device=None if device.type == "cpu" else device,
             durable=False,
         )
+        with contextlib.ExitStack() as undo:
+            undo.callback(client.close, wait=False)
+            # After the connection, so that one of two concurrent starts sees the other.
+            self._check_other_models(client)
+            undo.pop_all()
         _logger.info("Hulmesh: rank=%d serves model_id=%s", rank, store.model_id)
         return client
+
+    def _check_other_models(self, client: Client) -> None:
+        try:
+            status, placement = read_status(Path(self._options.state_dir)), read_slot_arrays(client)
+        except Error as error:  # The engine then waits for its experts, as for absent ones.
+            _logger.warning("Hulmesh: cannot compare the other engines' model_id: %s", error)
+        else:
+            check_other_models(status, placement, self._store.model_id)
 
     def _exchange_tokens(self, layer: int, x: Any, topk_idx: Any, topk_weights: Any) -> Any:
         if self._client is None:
