@@ -37,17 +37,38 @@ A token's result depends on its own row and on the weights at its hosts. So a sh
 |---|---|---|
 | One-call step | Those of the `model_id`, at any position | None |
 | Two-call or trainable step | Whatever the caller has at that position | An iteration or a label |
-| A pass of `parallelize` while serving, or with all experts frozen | Constant, or named in the label | None |
+| A pass of `parallelize` while serving | Named in the label | None |
+| A pass in training that trains no expert | Those of the latest named change | An iteration, or no unnamed change |
 | A pass that trains experts | They change with each batch | An iteration. Under `Trainer`, its `global_step` is in the label |
 | `update_experts` | | An index |
 
 A pass learns from its first step whether any process trains an expert, so all raise together.
 
+## Changes of experts in training
+
+A sweep that loads and evaluates checkpoints shifts if one process skips a load that has failed. An earlier version of this entry called that unfixable, since a write through `.data` leaves no trace. The values are one.
+
+| Option | Result |
+|---|---|
+| Refuse every evaluation outside of an iteration | Ends generation after training. Not built |
+| Compare PyTorch's version counters | They miss `.data`, which hand-written updates use. Not built |
+| Take the first evaluation after an iteration as named | No checksum in a training step, but the sweep's first result can be wrong. Not built |
+| **A checksum after each named change, compared before each pass without an index** | Chosen. The pass's first step carries the result, so all processes raise together |
+
+An optimizer's step is named by the preceding iteration until a pass has used its result. A pass also raises if only some processes with trainable experts have taken that step.
+A pass that continues the previous one's key-value cache is not checked, so `generate` reads the experts once.
+
+| Checksum of 250 MB in BF16, on one core | GB/s | Result |
+|---|---|---|
+| One 64-bit sum | 7.5 | Misses permutations |
+| CRC-32 | 1.9 | Needs a copy from a GPU |
+| 32-bit sums of the rows and columns | 0.8-1.0 | Slow, because of the conversion |
+| 16-bit sums of the rows and columns | 3.7 | Misses a negation |
+| **The same, with each row's maximum** | 1.9-2.1 | Chosen |
+
 ## What remains
 
 - One id for two launches or two sets of weights, and one label for two batches.
 - DeepEP's interface has no index. Its labels count the calls, so a rank that skips a whole batch shifts, as with DeepEP itself.
-- Evaluation passes of a model in training need no iteration. A program that changes the experts between such passes, and skips a change and its pass in one process, shifts.
-  Refusing such passes would break all generation after training, and a write through `.data` leaves no trace by which to refuse only these.
 
-The last two are the expected failures in `tests/pytorch/test_python_torch_unnamed_batches.py`.
+The last is the expected failure in `tests/pytorch/test_python_torch_unnamed_batches.py`, and has [a proof](bugs/CN63-retries-alternate-forever.md#what-remains-deepep-without-begin_layer).

@@ -32,5 +32,7 @@ So such a pass raises until the program passes `average_gradients`. `Trainer` ow
   A process without trainable experts cannot tell whether the others add theirs to a list of other parameters, and raises.
 - An infinite `max_norm` stays local except in `Trainer`'s own measurement (CN590), since programs measure the local norm that way before they reduce it themselves.
   The first version then raised in such a call, because PyTorch passes the local norm on to `clip_grads_with_norm_`.
+- A program that measures with a large finite `max_norm` and reduces the result counts the experts once for each process. Its call equals one that clips, so that needs an upgrade step.
+  Returning the local norm whenever nothing is clipped would make a logged norm jump, and let a threshold on it separate the processes.
 - PyTorch has no hook for either function, and programs bind `clip_grad_norm_` by name before training begins. So the callee within its decorator is replaced. That happens at the first pass that trains experts with peers.
   Code that computes a norm and multiplies the gradients by itself is not seen.

@@ -14,7 +14,7 @@ An update begins with a comparison of the versions, which fails on all ranks ali
 
 ## Fix
 
-A version counts its updates, and an update begins with a comparison of the name and the count. After a mismatch, one step finds the highest count, and another a hash of the name that has it.
+A version counts the updates [of its launch](CN1165-rolled-back-version-counts-as-latest.md), and an update begins with a comparison of the name and the count. After a mismatch, one step finds the highest count, and another a hash of the name that has it.
 A process below that count adopts it, with the latest manifest, if it has that name. Otherwise it disconnects and raises. The others enter the same update again, as they do after a process's exit. Equal counts with different names raise in all processes.
 
 ## Failed attempts

@@ -14,11 +14,11 @@ An operand that is only read gets a copy, which is then compared with the expert
 
 ## Fix
 
-If the operator declares a write, the copy is compared with a second one from before the call.
+An operand in the storage of a written one gets no copy; see [CN1160](CN1160-foreach-reads-stale-experts.md).
 
 ## Cost
 
-One more temporary copy of each handle that a writing operator reads.
+None.
 
 ## Test
 

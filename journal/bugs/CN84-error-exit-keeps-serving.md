@@ -1,4 +1,4 @@
-# CN84: `sys.exit` with an error code hangs the job of a parallelized model (open on Python 3.11)
+# CN84: `sys.exit` with an error code hangs the job of a parallelized model (open with NCCL on Python 3.11)
 
 ## Found by
 
@@ -18,9 +18,12 @@ From Python 3.12, a `PY_UNWIND` callback of `sys.monitoring` sees the `SystemExi
 
 On Python 3.11, or if other tools have both unreserved ids, importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and none of its callers has run another instruction since.
 
+`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` inside `try` or from before that import leave the status unknown: the outermost frame has not returned, and the wrapper has no record.
+Such a process keeps serving, but first closes its gloo connections, as its exit would. A receive with a timeout of 1 ms does that. Its peers' collectives failed within 0.04 s, so the job ends whatever the code was.
+
 ## What remains
 
-On Python 3.11, `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper, and one inside a `try` block may count as caught. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
+NCCL's collectives wait for their own timeout. Its `abort()` is untested, for lack of several GPUs.
 
 ## Failed attempts
 
@@ -35,8 +38,8 @@ Serving only after a known success would end the hang, and was not adopted. `rai
 
 ## Cost
 
-On Python 3.11, `sys.exit` is a Python function.
+On Python 3.11, `sys.exit` is a Python function. After an exit with an unknown status, a collective in a later handler of `atexit` fails.
 
 ## Test
 
-`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/pytorch/test_python_torch_serving.py`, with two expected failures on Python 3.11. All six cases pass on 3.12, which was run by hand.
+`test_exit_with_an_error_code_fails_the_collective_of_a_peer` and `test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/pytorch/test_python_torch_serving.py`, whose two expected failures on Python 3.11 show that the process still serves. Its six cases passed on 3.12 before the connections were closed.

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -218,6 +219,38 @@ def test_recomputations_pair_only_within_one_layer(skips_layers, is_reentrant): 
                 assert inputs.grad[0, 0] == x[0, 0] == 210
         finally:
             buffer.destroy()
+
+    with start_cluster(2) as cluster:
+        run_thread_ranks(2, run_rank)
+
+
+def test_nested_recomputations_pair_on_another_thread():  # CN1166
+    """Autograd runs the nodes of a GPU on a thread that numbers its own nodes."""
+    from torch.utils.checkpoint import checkpoint
+
+    from hulmesh import deep_ep
+
+    def run_layer(buffer, x):
+        rows, _, handle = dispatch_rows(buffer, x, torch.tensor([[1 - buffer.rank, -1]]))
+        return buffer.combine(rows * 2, handle)[0]
+
+    def run_checkpoint(buffer, x):
+        return checkpoint(run_layer, buffer, x, use_reentrant=True)
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, state_dir=cluster.state_dir)
+        x = inputs = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
+        for layer in range(3):
+            buffer.begin_layer(layer)
+            for _ in range(1 + 20 * rank):  # As for more active experts.
+                x = x * 1
+            x = checkpoint(run_checkpoint, buffer, x, use_reentrant=True)
+        try:
+            with ThreadPoolExecutor() as pool:
+                pool.submit(x.sum().backward).result()
+        finally:
+            buffer.destroy()
+        assert inputs.grad[0, 0] == 8
 
     with start_cluster(2) as cluster:
         run_thread_ranks(2, run_rank)

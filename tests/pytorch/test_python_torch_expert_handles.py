@@ -159,6 +159,25 @@ def test_write_may_read_another_view_of_its_parameter(model):  # CN703
     assert torch.equal(parameter, 2 * original)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "torch._foreach_add_([p.data, q.data], [q.data, p.data])",
+        "torch._foreach_copy_([p.data, q.data], [q.data, p.data])",
+        "torch._foreach_lerp_([p.data, q.data], [q.data, p.data], 0.25)",
+        "torch._foreach_add_([p.data[0], p.data[1]], [p.data[1], p.data[0]])",
+    ],
+)
+def test_operator_reads_its_own_earlier_writes(model, statement):  # CN1160
+    experts = model.expert_parallelism.get_expert_parameters()
+    handles = {"p": experts[0, 0]["down_proj"], "q": experts[0, 1]["down_proj"]}
+    expected = {name: each.detach().clone() for name, each in handles.items()}
+    exec(statement, {"torch": torch, **expected})
+    with model.expert_parallelism.update_experts():
+        exec(statement, {"torch": torch, **handles})
+    assert all(torch.equal(each, expected[name]) for name, each in handles.items())
+
+
 def test_factory_methods_return_tensors_with_values(model):  # CN400
     parameter = model.get_parameter(EXPERT_NAME)
     for tensor in (parameter.new_tensor([2]), parameter.new([2]), parameter.new_full([1], 2)):

@@ -170,20 +170,24 @@ def test_wrappers_raise_where_the_processes_would_diverge():
 
 
 def check_sharded_subgroups(rank):
-    from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+    from torch.distributed.fsdp import FullyShardedDataParallel, ShardingStrategy, fully_shard
 
     mesh = torch.distributed.init_device_mesh("cpu", (2, 1), mesh_dim_names=("run", "shard"))
     mesh = mesh["shard"]
 
-    def wrap_model(model):
-        options = {"device_id": torch.device("cpu"), "process_group": mesh.get_group()}
+    def wrap_model(model, **options):
+        options = {"device_id": torch.device("cpu"), "process_group": mesh.get_group()} | options
         experts = list_expert_parameters(model)
         return FullyShardedDataParallel(model, ignored_states=experts, **options)
+
+    def wrap_hybrid_model(model):  # CN1163
+        strategy, groups = ShardingStrategy.HYBRID_SHARD, (mesh.get_group(), mesh.get_group())
+        return wrap_model(model, sharding_strategy=strategy, process_group=groups)
 
     def shard_model(model):
         return fully_shard(model, mesh=mesh, ignored_params=set(list_expert_parameters(model)))
 
-    for apply_fsdp in (wrap_model, shard_model):
+    for apply_fsdp in (wrap_model, wrap_hybrid_model, shard_model):
         for group in (mesh.get_group(), None):
             model = parallelize_model(group=group)
             with model.expert_parallelism as parallelism:
@@ -243,5 +247,23 @@ def test_clipping_without_a_process_group_raises():
         with pytest.raises(hulmesh.InvalidArgument, match=r"initialize torch\.distributed"):
             clip_grad_norm_(model.parameters(), 0.01)
 
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_thread)
+
+
+def test_averaging_does_not_divide_the_gradient_of_a_penalty():  # CN1162
+    def compute_penalty(model):
+        weights = (each for name, each in model.named_parameters() if "experts" in name)
+        return sum(each.float().square().sum() for each in weights) / 8
+
+    def check_thread(rank, model, barrier):
+        model.expert_parallelism.begin_training(average_gradients=True)
+        with run_next_iteration(model):
+            prompt = make_prompt(rank)
+            (model.train()(prompt, labels=prompt).loss + compute_penalty(model)).backward()
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = compute_mean_gradients()
+    compute_penalty(plain).backward()  # The mean of the processes' equal penalties.
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_thread)

@@ -174,3 +174,19 @@ def test_models_that_differ_in_the_activation_serve_no_sum_together(model_type, 
     setattr(get_plain_experts(models[1], 2), name, value)
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, models)
+
+
+@pytest.mark.parametrize(
+    "expression", ["m.config.gate_scale", "m.options['scale']", "m._scale", "scale", "tensor"]
+)
+def test_model_id_includes_each_value_that_the_activation_reads(cluster, expression):  # CN1161
+    def get_model_id(scale, is_training):
+        model = create_model().train(is_training)
+        module = get_plain_experts(model, 2)
+        module.config.gate_scale, module.options, module._scale = scale, {"scale": scale}, scale
+        values = {"m": module, "scale": scale, "tensor": torch.full([32], scale)}
+        module.act_fn.forward = lambda x: (x.relu() * eval(expression, values)).to(x.dtype)
+        with parallelize_rank(model, cluster, 0, 1).expert_parallelism as parallelism:
+            return parallelism._experts.weights.version.model_id
+
+    assert get_model_id(1.5, False) == get_model_id(1.5, True) != get_model_id(2.5, False)

@@ -1,6 +1,7 @@
 """The passes of a parallelized model in training stay paired, or raise on all processes."""
 
 import contextlib
+import datetime
 import os
 import random
 import threading
@@ -27,6 +28,7 @@ from transformers_support import (
     run_model_ranks,
     run_next_iteration,
     run_training_pass,
+    scale_experts,
     start_model_cluster,
     transformers,
 )
@@ -218,8 +220,7 @@ def test_uneven_evaluation_follows_a_late_manual_update(is_joined):  # CN61
         model.eval().zero_grad()
         if rank == 1:
             assert not is_evaluated.wait(2)
-        for weights in model.expert_parallelism.get_expert_parameters().values():
-            weights["down_proj"].data[1:-1] *= -2
+        scale_experts(model, -2)
         parallelism = model.expert_parallelism
         with parallelism.join_passes() if is_joined else parallelism:
             if rank == 0:
@@ -425,11 +426,13 @@ def test_backward_through_an_expert_with_replicas_raises():
         run_model_ranks(cluster, check_rank)
 
 
-def run_ddp_rank(rank, state_dir):
+def run_ddp_rank(rank, state_dir, has_synchronization):
     from hulmesh.transformers import parallelize
 
     model = parallelize(create_model(), state_dir).train()
-    wrapper, committed = torch.nn.parallel.DistributedDataParallel(model, bucket_cap_mb=0.01), []
+    timeout = datetime.timedelta(seconds=20 if has_synchronization else 1800)
+    options = {"bucket_cap_mb": 0.01, "process_group": torch.distributed.new_group(timeout=timeout)}
+    wrapper, committed = torch.nn.parallel.DistributedDataParallel(model, **options), []
     shared = [each for name, each in model.named_parameters() if ".local_experts." not in name]
     with model.expert_parallelism as parallelism:
         parallelism.begin_training(average_gradients=False)
@@ -438,7 +441,7 @@ def run_ddp_rank(rank, state_dir):
             with contextlib.suppress(MemoryError, hulmesh.IterationFailed):
                 with (
                     parallelism.run_iteration(index),
-                    wrapper.no_sync(),
+                    contextlib.nullcontext() if has_synchronization else wrapper.no_sync(),
                     inject_error(model, location if rank == 1 else None),
                 ):
                     wrapper(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
@@ -450,7 +453,13 @@ def run_ddp_rank(rank, state_dir):
 
 def test_ddp_without_synchronization_in_the_block_resumes_after_failed_iterations():
     with start_model_cluster() as cluster:
-        spawn_ranks(2, run_ddp_rank, cluster.state_dir)
+        spawn_ranks(2, run_ddp_rank, cluster.state_dir, False)
+
+
+@pytest.mark.xfail(reason="U14: it waits for the timeout of a collective", run=False)
+def test_ddp_with_synchronization_in_the_block_resumes_after_failed_iterations():
+    with start_model_cluster() as cluster:
+        spawn_ranks(2, run_ddp_rank, cluster.state_dir, True)
 
 
 def run_trainer_rank(rank, state_dir, output_directory):

@@ -14,6 +14,7 @@ from transformers_support import (
     parallelize_rank,
     run_backward,
     run_model_ranks,
+    scale_experts,
     start_model_cluster,
     transformers,
 )
@@ -146,3 +147,15 @@ def test_directory_without_frozen_experts_loads_only_into_a_parallelized_model(t
         parallelize(tmp_path)
     create_trainer(second, tmp_path)._load_from_checkpoint(tmp_path)
     assert not second.lm_head.weight.any()
+
+
+def test_trainer_omits_no_frozen_expert_that_an_update_has_changed(tmp_path):  # CN1164
+    def update_rank(rank, model, barrier):
+        scale_experts(model.requires_grad_(False), -2)
+        return model
+
+    with start_model_cluster() as cluster:
+        model = run_model_ranks(cluster, update_rank)[0]
+    with pytest.raises(hulmesh.InvalidArgument, match=r"torch\.save"):
+        create_trainer(model, tmp_path).save_model()
+    assert not list(tmp_path.iterdir())

@@ -243,6 +243,32 @@ def test_process_serves_at_its_exit_unless_it_has_an_error_code(statement, keeps
     assert (process.stdout, process.returncode) == (f"{keeps_serving}\n", int(not keeps_serving))
 
 
+COLLECTIVE_SCRIPT = """
+sys.path.insert(0, sys.argv[1])
+import hulmesh.transformers, torch.distributed, transformers_support
+rank, os.environ["GLOO_SOCKET_IFNAME"] = int(sys.argv[3]), "lo"
+torch.distributed.init_process_group("gloo", f"file://{sys.argv[2]}", rank=rank, world_size=2)
+model = hulmesh.transformers.parallelize(transformers_support.create_model(), sys.argv[4])
+torch.distributed.barrier()
+if rank == 1:
+    raise SystemExit(3)
+try:
+    torch.distributed.barrier()
+except RuntimeError:
+    print("the barrier has failed")
+"""
+
+
+def test_exit_with_an_error_code_fails_the_collective_of_a_peer(tmp_path):  # CN84
+    def run_rank(rank):
+        arguments = (Path(__file__).parents[1] / "support", tmp_path / "store", rank)
+        process = run_script(COLLECTIVE_SCRIPT, *arguments, cluster.state_dir, timeout=300)
+        return process.stdout, process.returncode
+
+    with start_model_cluster() as cluster, ThreadPoolExecutor() as pool:
+        assert list(pool.map(run_rank, range(2))) == [("the barrier has failed\n", 0), ("", 3)]
+
+
 def test_close_without_wait_does_not_wait_for_an_unacknowledged_step():
     def raise_memory_error(*arguments):
         raise MemoryError

@@ -156,3 +156,31 @@ def test_entries_of_a_new_version_directory_are_synced(tmp_path, monkeypatch):  
         model = parallelize_rank(create_model(), cluster, 0, 1, version_directory=path)
         model.expert_parallelism.close()
     assert synced_inodes >= {each.stat().st_ino for each in (tmp_path, path.parent)}
+
+
+def test_process_with_a_version_of_an_earlier_launch_disconnects_no_other(tmp_path, monkeypatch):
+    """CN1165. The launch has rolled that version back."""
+
+    def check_rank(rank, model, barrier):
+        scale_experts(model, -2)
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.close(wait=False)
+            model = parallelize_rank(restarted, cluster, 1, version=version, **options)
+        barrier()
+        if rank == 1:
+            with (
+                pytest.raises(hulmesh.Error, match="replaced without it"),
+                model.expert_parallelism.update_experts(1),
+            ):
+                pytest.fail("the process with the old version has entered the update")
+        else:
+            with model.expert_parallelism.update_experts(1):
+                pass
+            assert_logits_are_close(compute_logits(model), expected)
+
+    version, options = run_launch(tmp_path, [0, 1, 2])[0], {"version_directory": tmp_path}
+    restarted, expected = create_model(), compute_logits(create_scaled_model(-2))
+    monkeypatch.setenv("HULMESH_LAUNCH_ID", "rollback")
+    with start_model_cluster(2, make_row(range(8), range(8))) as cluster:
+        run_model_ranks(cluster, check_rank, **options)

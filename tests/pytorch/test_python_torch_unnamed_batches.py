@@ -1,4 +1,4 @@
-"""The calls that cannot name their batch, so that a process which skips one is not noticed."""
+"""Calls without the index of their batch, when a process skips one."""
 
 import contextlib
 
@@ -11,6 +11,8 @@ from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_scaled_model,
+    generate_tokens,
+    run_backward,
     run_model_ranks,
     start_model_cluster,
 )
@@ -38,17 +40,61 @@ def test_deep_ep_rank_that_skips_a_batch_gives_no_terms_of_another():
         run_thread_ranks(2, run_rank)
 
 
-@pytest.mark.xfail(strict=False, reason="CN63: an evaluation pass needs no iteration")
-def test_process_that_skips_a_change_and_its_evaluation_gives_no_terms_of_the_next():
-    def check_rank(rank, model, barrier):
-        parallelism = model.expert_parallelism
-        parallelism.begin_training()
-        factor = (1, -2)[rank]  # Rank 1 has skipped the evaluation of the first weights.
-        for weights in parallelism.get_expert_parameters().values():
-            weights["down_proj"].data[1:-1] *= factor
-        with contextlib.suppress(hulmesh.Error):
-            assert_logits_are_close(compute_logits(model), expected[factor])
+def scale_parameters(model, factor):
+    for weights in model.expert_parallelism.get_expert_parameters().values():
+        weights["down_proj"].data[1:-1] *= factor
 
-    expected = {factor: compute_logits(create_scaled_model(factor)) for factor in (1, -2)}
+
+def test_process_that_skips_a_change_and_its_evaluation_gives_no_terms_of_the_next():  # CN63
+    def check_rank(rank, model, barrier):
+        model.expert_parallelism.begin_training()
+        scale_parameters(model, (1, -1)[rank])  # Rank 1 has skipped the first weights.
+        with pytest.raises(hulmesh.InvalidArgument, match=r"update_experts\(index\)"):
+            compute_logits(model)
+        with model.expert_parallelism.run_iteration(0):
+            scale_parameters(model, (-2, 2)[rank])
+            assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_scaled_model(-2))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_evaluations_pair_only_after_the_same_update(has_exited):  # CN63
+    def check_rank(rank, model, barrier):
+        with model.expert_parallelism as parallelism:
+            parallelism.begin_training()
+            with parallelism.update_experts(0):
+                scale_parameters(model, -2)
+            assert_logits_are_close(compute_logits(model), expected)
+            if rank == 0 or not has_exited:
+                with parallelism.update_experts(1 + rank):
+                    scale_parameters(model, 2 + rank)
+                with pytest.raises(hulmesh.StepFailed, match=r"same update_experts\(index\)"):
+                    compute_logits(model)
+
+    expected = compute_logits(create_scaled_model(-2))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+@pytest.mark.parametrize("fault", ["skipped_evaluation", "further_step", "write"])
+def test_evaluation_needs_no_index_after_the_optimizer_step_of_an_iteration(fault):  # CN63
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        run_backward(model, rank)
+        logits = compute_logits(model.eval())
+        optimizer.step()
+        assert not torch.equal(compute_logits(model), logits)
+        with model.expert_parallelism.join_passes():
+            generate_tokens(model, rank)
+        if fault == "skipped_evaluation":
+            run_backward(model, rank)
+        if rank == 1:
+            scale_parameters(model, 2) if fault == "write" else optimizer.step()
+        with pytest.raises(hulmesh.InvalidArgument, match=r"update_experts\(index\)"):
+            generate_tokens(model.eval(), rank)
+
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)

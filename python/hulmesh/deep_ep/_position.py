@@ -9,7 +9,9 @@ import bisect
 import collections
 import contextlib
 import operator
+import traceback
 from collections.abc import Iterator
+from typing import Any
 
 import torch
 
@@ -27,6 +29,17 @@ _LAYER_FLAG = 1 << 32
 _MAX_ROUTE_NUMBER = 15991  # A prime far from a power of two, so that nearby routes differ.
 _MAX_LAYER_DISPATCH_COUNT = (1 << (_LAYER_SHIFT - _DISPATCH_SHIFT)) - 1
 _MAX_RECORDED_LAYER_COUNT = 4096  # Above those of the micro-batches that await a backward pass.
+
+
+def _find_outermost_node() -> Any:
+    """Returns the running node of the caller's own backward pass, or None. A reentrant checkpoint
+    creates further nodes, whose sequence numbers are those of its recomputation and thread."""
+    node = torch._C._current_autograd_node()
+    for frame, _ in traceback.walk_stack(None) if node is not None else ():
+        if frame.f_globals is vars(torch.autograd.function):
+            owner = frame.f_locals.get("self")
+            node = owner if isinstance(owner, torch.autograd.function.BackwardCFunction) else node
+    return node
 
 
 class CallPosition:
@@ -65,8 +78,7 @@ class CallPosition:
     def get_dispatch_label(self) -> int:
         """Returns the label of a new route. Recomputations follow the last layer's index, and a
         rank that has left a layer has fewer, so their count does not identify them."""
-        node = torch._C._current_autograd_node()
-        if node is None or not self._layers:
+        if not self._layers or (node := _find_outermost_node()) is None:
             return self.label
         count = bisect.bisect_right(self._layers, node._sequence_nr(), key=operator.itemgetter(0))
         return self.label | (self._layers[count - 1][1] % _MAX_ROUTE_NUMBER + 1 if count else 0)

@@ -1,9 +1,12 @@
 """Computes the outputs of a process's experts of one layer."""
 
 import functools
+import numbers
 from typing import Any
 
 import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 # Attributes that leave the function of a module unchanged.
 _IGNORED_ATTRIBUTES = ("training", "forward", "expert_shapes", "trainable_names")
@@ -14,10 +17,14 @@ def _describe_value(value: object) -> object:
         return _describe_value([value.func, value.args, sorted(value.keywords.items())])
     if isinstance(value, list | tuple):
         return [_describe_value(each) for each in value]
-    if isinstance(value, int | float | str | None):
-        return float(value) if isinstance(value, int) else value
+    if isinstance(value, numbers.Real):
+        return float(value)
+    if isinstance(value, str | None):
+        return value
     if isinstance(value, torch.Tensor):
         return value.tolist()
+    if isinstance(value, slice | torch.dtype):
+        return repr(value)
     return getattr(value, "__qualname__", type(value).__qualname__)
 
 
@@ -34,6 +41,52 @@ def describe_function(module: Any) -> str:
 
     modules = module.named_modules()
     return repr([(name, type(each).__name__, describe_attributes(each)) for name, each in modules])
+
+
+class _CallRecorder(TorchFunctionMode):
+    """Records each call of PyTorch. A tensor that depends on `inputs` is recorded as its index."""
+
+    def __init__(self, inputs: torch.Tensor) -> None:
+        super().__init__()
+        self.calls: list[object] = []
+        self._tensors = [inputs]
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), options: Any = None
+    ) -> Any:
+        indexes = {id(each): index for index, each in enumerate(self._tensors)}
+        operands = tree_leaves((arguments, options))
+        outputs = function(*arguments, **(options or {}))
+        values = [indexes[id(x)] if id(x) in indexes else _describe_value(x) for x in operands]
+        self.calls.append([getattr(function, "__name__", ""), sorted(options or {}), values])
+        self._tensors += [each for each in tree_leaves(outputs) if isinstance(each, torch.Tensor)]
+        return outputs
+
+
+def _get_input_projection(module: Any) -> str:
+    return "gate_up_proj" if module.has_gate else "up_proj"
+
+
+def _apply_activation(module: Any, rows: torch.Tensor) -> torch.Tensor:
+    return module._apply_gate(rows) if module.has_gate else module.act_fn(rows)
+
+
+def trace_activation(module: Any, device: torch.device | str) -> list[object]:
+    """Returns the calls of the activation of the experts `module`, with their constants, wherever
+    it reads those. Unlike its outputs, they do not depend on the processor."""
+    shape = module.expert_shapes[_get_input_projection(module)]
+    rows = torch.ones(
+        1, shape[2 if module.is_transposed else 1], dtype=torch.float32, device=device
+    )
+    flags = {each: each.training for each in module.modules()}
+    try:
+        module.eval()
+        with torch.no_grad(), _CallRecorder(rows) as recorder:
+            _apply_activation(module, rows)
+    finally:
+        for each, is_training in flags.items():
+            each.training = is_training
+    return recorder.calls
 
 
 def _project_rows(
@@ -64,11 +117,7 @@ def run_grouped_experts(
     """`weights` has the parameters of each expert. They share one call of the activation. Without
     gradients, the outputs overwrite `rows`."""
     rows = rows.to(weights[0]["down_proj"].device, weights[0]["down_proj"].dtype)
-    if module.has_gate:
-        hidden = module._apply_gate(
-            _project_rows(module, weights, "gate_up_proj", rows, row_counts)
-        )
-    else:
-        hidden = module.act_fn(_project_rows(module, weights, "up_proj", rows, row_counts))
+    name = _get_input_projection(module)
+    hidden = _apply_activation(module, _project_rows(module, weights, name, rows, row_counts))
     output = rows if hidden.dtype == rows.dtype and not torch.is_grad_enabled() else None
     return _project_rows(module, weights, "down_proj", hidden, row_counts, output).bfloat16()

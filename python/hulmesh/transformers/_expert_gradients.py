@@ -1,11 +1,10 @@
 """Gives the gradients of a process's experts the scale that a wrapper gives all others."""
 
-import functools
+import math
 import weakref
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
-from torch.utils.hooks import unserializable_hook
 
 from hulmesh.errors import InvalidArgument
 from hulmesh.transformers._callers import find_trainer, list_calling_modules
@@ -34,21 +33,31 @@ def find_shared_expert_ids() -> set[int]:
     }
 
 
-def _list_fsdp_groups(module: Any) -> list[tuple[int, ...]]:
-    """Returns the ranks of each group over which `module` averages gradients as a unit of FSDP."""
+class _AveragingGroup(NamedTuple):
+    ranks: tuple[int, ...]  # Of a grid, only the row and the column of this process may be known.
+    size: int
+
+
+def _describe_grid(*axes: list[int]) -> _AveragingGroup:
+    ranks = {rank for axis in axes for rank in axis}
+    return _AveragingGroup(tuple(sorted(ranks)), math.prod(map(len, axes)))
+
+
+def _list_fsdp_groups(module: Any) -> list[_AveragingGroup]:
+    """Returns each group over which `module` averages gradients as a unit of FSDP."""
     from torch.distributed.fsdp import FullyShardedDataParallel
 
     if hasattr(type(module), "_get_fsdp_state"):
         state = module._get_fsdp_state()
         groups = getattr(state, "_fsdp_param_groups", None) or [state._fsdp_param_group]
         meshes = [each.mesh_info.mesh for each in groups if each is not None]
-    elif not isinstance(module, FullyShardedDataParallel):
+        return [_describe_grid(each.mesh.flatten().tolist()) for each in meshes]
+    if not isinstance(module, FullyShardedDataParallel):
         return []
-    elif getattr(module, "_inter_node_pg", None) is None:
-        return [tuple(torch.distributed.get_process_group_ranks(module.process_group))]
-    else:  # Hybrid sharding, of which only a mesh names all ranks.
-        meshes = [] if module._device_mesh is None else [module._device_mesh]
-    return [tuple(each.mesh.flatten().tolist()) for each in meshes]
+    # Hybrid sharding has both axes.
+    groups = (module.process_group, getattr(module, "_inter_node_pg", None))
+    axes = [each for each in groups if each is not None]
+    return [_describe_grid(*map(torch.distributed.get_process_group_ranks, axes))]
 
 
 class ExpertGradients:
@@ -58,11 +67,10 @@ class ExpertGradients:
         self.model = model
         self.averages: bool | None = None  # The argument of `begin_training`.
         self.averaged_ranks: list[int] | None = None  # Those of DistributedDataParallel.
+        self.divisor = 1  # Of the gradients that come through the layers.
         self.decisions = SharedDecisions(model, modules, group, size)
         self._modules = modules
         self._size = size
-        self._divisor = 1
-        self._hook = unserializable_hook(functools.partial(ExpertGradients._scale_gradient, self))
         _all_models.add(self)
 
     def prepare_pass(self) -> None:
@@ -76,14 +84,14 @@ class ExpertGradients:
                 "DistributedDataParallel has wrapped the model with its original experts; call "
                 "parallelize first"
             )
-        groups = set() if ranks is None else {tuple(ranks)}
+        groups = set() if ranks is None else {_describe_grid(ranks)}
         if is_sharded:
             modules = (*list_calling_modules(), *self.model.modules())
             groups.update(group for each in modules for group in _list_fsdp_groups(each))
-            groups = groups or {tuple(range(torch.distributed.get_world_size()))}
+            groups = groups or {_describe_grid(list(range(torch.distributed.get_world_size())))}
         trainer = find_trainer()
         for group in sorted(groups):
-            self._check_wrapper(list(group), trainer is not None)
+            self._check_wrapper(group, trainer is not None)
         if self._size == 1:
             return
         if is_sharded and trainer is not None and trainer.args.max_grad_norm:
@@ -93,17 +101,13 @@ class ExpertGradients:
             )
         self.decisions.enable()
         averages = bool(groups) if self.averages is None else self.averages
-        self._divisor = self._size if averages else 1
-        for module in self._modules if averages else ():
-            for each in module.local_experts.parameters():
-                if each.requires_grad and self._hook not in (each._backward_hooks or {}).values():
-                    each.register_hook(self._hook)
+        self.divisor = self._size if averages else 1
 
-    def _check_wrapper(self, ranks: list[int], has_trainer: bool) -> None:
-        group = self.decisions.find_group()
-        if len(ranks) != self._size or (
+    def _check_wrapper(self, averaging: _AveragingGroup, has_trainer: bool) -> None:
+        group, ranks = self.decisions.find_group(), list(averaging.ranks)
+        if averaging.size != self._size or (
             group is not None
-            and set(ranks) != set(torch.distributed.get_process_group_ranks(group))
+            and not set(ranks) <= set(torch.distributed.get_process_group_ranks(group))
         ):
             raise InvalidArgument(
                 f"the model's wrapper averages gradients over ranks {ranks}, which are not the "
@@ -117,6 +121,3 @@ class ExpertGradients:
                 "expert_parallelism.begin_training(average_gradients=True), or pass False if the "
                 f"program divides them by {self._size} or adds up the other gradients"
             )
-
-    def _scale_gradient(self, gradient: torch.Tensor | None) -> torch.Tensor | None:
-        return None if gradient is None else gradient / self._divisor

@@ -148,24 +148,32 @@ class ExpertHandle(torch.Tensor):
         if written_ids and any(getattr(each, "is_meta", False) for each in tree_leaves(values)):
             source = handles[min(written_ids)]._source
             raise InvalidArgument(f"{function} writes to {source}, with an operand on device=meta")
-        views = {id_: each._resolve_view(id_ in written_ids) for id_, each in handles.items()}
-        # Other schemas omit writes too, as that of `batch_norm` does, so a reader gets a copy.
+        # A write stages its expert, so the written views come first.
+        written_views = {id_: handles[id_]._resolve_view(True) for id_ in written_ids}
+        views = {id_: handles[id_]._resolve_view(False) for id_ in handles.keys() - written_ids}
+        # Other schemas omit writes too, as that of `batch_norm` does, so a reader gets a copy,
+        # unless it must see the operator's writes.
         is_reader = function.is_view or function in _COPY_OPERATORS
-        copied_ids = set() if is_reader else views.keys() - written_ids
-        # A written view may overlap with one that is only read.
-        originals = {id_: views[id_].clone() if written_ids else views[id_] for id_ in copied_ids}
+        storages = {each.untyped_storage().data_ptr() for each in written_views.values()}
+        copied_ids = {
+            id_
+            for id_, each in views.items()
+            if not is_reader and each.untyped_storage().data_ptr() not in storages
+        }
+        views |= written_views
         operands = views | {id_: views[id_].clone() for id_ in copied_ids}
         arguments, options = tree_map_only(
             cls, lambda each: operands[id(each)], (arguments, options)
         )
         outputs = function(*arguments, **options)
         for id_ in copied_ids:
-            if not has_equal_bits(originals[id_], operands[id_]):
+            if not has_equal_bits(views[id_], operands[id_]):
                 raise InvalidArgument(f"{function} writes to {handles[id_]._source}; clone() it")
 
         def wrap_alias(output: Any) -> Any:
-            for id_, handle in handles.items() if isinstance(output, torch.Tensor) else ():
+            for id_ in (*written_ids, *handles) if isinstance(output, torch.Tensor) else ():
                 if torch._C._is_alias_of(output, operands[id_]):
+                    handle = handles[id_]
                     if id_ in written_ids:
                         return handle
                     # A handle has only a dtype, a shape, strides and an offset.

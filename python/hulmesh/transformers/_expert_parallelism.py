@@ -22,7 +22,12 @@ from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client, is_failure
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.transformers._callers import find_trainer_step
-from hulmesh.transformers._exit_status import is_interpreter_failing, is_process_failing
+from hulmesh.transformers._exit_status import (
+    fail_peer_collectives,
+    is_exit_status_unknown,
+    is_interpreter_failing,
+    is_process_failing,
+)
 from hulmesh.transformers._expert_gradients import ExpertGradients
 from hulmesh.transformers._group_steps import append_hint, compare_values
 from hulmesh.transformers._local_experts import LocalExperts
@@ -122,13 +127,16 @@ class ExpertParallelism:
         """Collective. Returns a context manager within which the experts can be written.
 
         Its end publishes the writes of all processes as one version. If a block raises or replicas
-        differ, all processes raise and keep the old version. In training, it has no effect.
+        differ, all processes raise and keep the old version.
         Several processes must pass an `index` that names the update, such as the training step of
         its weights. Only calls with the same one pair, and it must exceed the latest published one.
+        In training, it only names the writes: later passes outside of iterations compare `index`.
         """
         if index is not None:
             index = convert_integer(index, "index", 0, INDEX_LIMIT // 2)
-        if self._experts.store.is_private or isinstance(self._state, TrainingState):
+        if isinstance(self._state, TrainingState):
+            return self._state.update_experts(index)
+        if self._experts.store.is_private:
             return contextlib.nullcontext()
         if not self._state.is_updating():
             self._require_launch_id("update_experts()")
@@ -244,7 +252,10 @@ class ExpertParallelism:
         self._experts.store.is_private = True
 
     def _close_at_exit(self) -> None:
-        self.close(wait=not is_interpreter_failing())
+        is_failing = is_interpreter_failing()
+        if not is_failing and os.getpid() == self._process_id and is_exit_status_unknown():
+            fail_peer_collectives()  # A process that waits in one would never finish.
+        self.close(wait=not is_failing)
 
     def _close_child_process(self) -> None:
         """A forked process of multiprocessing runs no handler of `atexit`."""
@@ -304,8 +315,11 @@ class ExpertParallelism:
         )
 
     def _may_have_trained_experts(self) -> bool:
-        """Also in another process."""
-        if isinstance(self._state, TrainingState) and self._state.has_trained_experts:
+        """Also in another process. An update counts unless it has stored its version."""
+        weights = self._experts.weights
+        if weights.version.digests and not weights.has_directory:
+            return True
+        if isinstance(self._state, TrainingState) and self._state.has_changed_experts():
             return True
         return any(map(self._experts.is_trainable, range(len(self._module_names))))
 
@@ -351,7 +365,7 @@ class ExpertParallelism:
             reject_tangent(parameter)
 
     @torch.compiler.disable
-    def _begin_pass(self, module: Any, *hook_arguments: object) -> None:
+    def _begin_pass(self, module: Any, arguments: object, options: dict[str, Any]) -> None:
         """`module` is the model, or its base model, whose call within the model's is no pass."""
         if module is not self.model and self._pass.modules == [self.model]:
             self._pass.modules.append(module)
@@ -362,7 +376,8 @@ class ExpertParallelism:
         if is_training := self._is_training_pass():
             self._prepare_training_pass()
         if isinstance(self._state, TrainingState):
-            self._state.begin_pass(is_training, find_trainer_step() if is_training else None)
+            trainer_step = find_trainer_step() if is_training else None
+            self._state.begin_pass(is_training, trainer_step, options.get("past_key_values"))
 
     def _prepare_training_pass(self) -> None:
         """Keeps serving if the placement permits no gradients. Modules above the experts train."""

@@ -8,6 +8,7 @@ from typing import Any
 
 import torch
 
+from hulmesh._torch_support import needs_gradient
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.transformers._expert_function import run_grouped_experts
 from hulmesh.transformers._expert_handles import ExpertStore, create_handle
@@ -24,6 +25,15 @@ from hulmesh.transformers._weights import (
 
 def _can_represent(target: torch.dtype, source: torch.dtype) -> bool:
     return torch.promote_types(source, target) == target
+
+
+def _divide_gradient(parameter: torch.Tensor, divisor: int) -> torch.Tensor:
+    """Returns a view, so that other uses of `parameter`, such as a penalty, keep their gradient."""
+    if divisor == 1 or not needs_gradient((parameter,)):
+        return parameter
+    view = parameter.view_as(parameter)
+    view.register_hook(lambda gradient: None if gradient is None else gradient / divisor)
+    return view
 
 
 class LocalExperts:
@@ -66,7 +76,12 @@ class LocalExperts:
         return any(each.requires_grad for each in self.modules[layer].local_experts.parameters())
 
     def run_experts(
-        self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
+        self,
+        layer: int,
+        experts: list[int],
+        row_counts: list[int],
+        rows: torch.Tensor,
+        gradient_divisor: int = 1,
     ) -> torch.Tensor:
         served = self.store.served
         if absent_experts := [each for each in experts if (layer, each) not in served]:
@@ -77,7 +92,11 @@ class LocalExperts:
         if self.has_handles:
             weights = [served[layer, each] for each in experts]
         else:
-            weights = [self.modules[layer].local_experts[str(each)] for each in experts]
+            modules = (self.modules[layer].local_experts[str(each)] for each in experts)
+            weights = [
+                {name: _divide_gradient(each, gradient_divisor) for name, each in module.items()}
+                for module in modules
+            ]
         return run_grouped_experts(self.modules[layer], weights, rows, row_counts)
 
     def preload_experts(self, experts: list[list[int]]) -> None:

@@ -52,8 +52,8 @@ def _reject_partial_save(module: Any) -> None:
     rules = module.saving_rules
     if rules.has_peers and rules.may_have_trained_experts():
         raise InvalidArgument(
-            "Trainer and Accelerate would omit the other processes' trainable experts; give "
-            f"Trainer save_strategy='no', and {_RANK_STATE_HINT}"
+            "Trainer and Accelerate would omit the other processes' trainable experts, or updated "
+            f"ones; give Trainer save_strategy='no', and {_RANK_STATE_HINT}"
         )
 
 

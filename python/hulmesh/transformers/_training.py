@@ -5,6 +5,7 @@ The experts run on the caller's thread, so no pass can overlap an update of thei
 
 import contextlib
 import enum
+import functools
 import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -25,6 +26,8 @@ from hulmesh.errors import (
     Unavailable,
 )
 from hulmesh.steps import PendingStep
+from hulmesh.transformers._callers import is_called_by_trainer
+from hulmesh.transformers._expert_changes import ExpertChanges
 from hulmesh.transformers._expert_gradients import ExpertGradients
 from hulmesh.transformers._group_steps import (
     append_hint,
@@ -38,7 +41,11 @@ from hulmesh.transformers._processes import FINISH_TIMEOUT
 
 _JOIN_HINT = (
     "after training has begun, all processes run the same passes, except within "
-    "`with model.expert_parallelism.join_passes()`"
+    "`with model.expert_parallelism.join_passes()`, and after the same update_experts(index)"
+)
+_UPDATE_HINT = (
+    "in all processes, write the experts within `with model.expert_parallelism."
+    "update_experts(index)` with an ascending index, or run the pass within run_iteration(index)"
 )
 _RECOVERY_HINT = (
     "to repeat or skip a batch, run each iteration within "
@@ -62,6 +69,10 @@ class _Vote(NamedTuple):
     is_not_training: int
     has_trainable_experts: int = 0
     recorded_layer_count: int = 0  # The upper MoE layers that the backward pass must reach.
+    # For a pass without an index. See ExpertChanges.
+    has_unnamed_change: int = 0
+    awaits_step: int = 0
+    has_stepped: int = 0
 
 
 class TrainingState:
@@ -76,7 +87,9 @@ class TrainingState:
         has_failed: bool,
     ) -> None:
         self.client = client
-        self.has_trained_experts = False  # In any process.
+        self._has_trained_experts = False  # In any process.
+        self._changes = ExpertChanges(experts) if has_peers else None
+        self._cache: Any = None  # Of a pass that has not voted.
         self._experts = experts
         self._gradients = gradients
         self._layer_count = len(experts.modules)
@@ -97,11 +110,24 @@ class TrainingState:
                     self._check_pairing()
                     self._take_empty_passes(_Activity.EXITING, FINISH_TIMEOUT)
         finally:
+            if self._changes is not None:
+                self._changes.close()
             self.client.close(wait=False)
 
-    def begin_pass(self, is_training: bool, trainer_step: int | None) -> None:
-        """`trainer_step` names the weights of a pass that Transformers' Trainer runs."""
-        self._trainer_step = trainer_step
+    def has_changed_experts(self) -> bool:
+        """Returns whether any process may have trained or updated its experts."""
+        has_updates = self._changes is not None and self._changes.update_index >= 0
+        return self._has_trained_experts or has_updates
+
+    def update_experts(self, index: int | None) -> contextlib.AbstractContextManager[None]:
+        if index is None or self._changes is None:
+            return contextlib.nullcontext()
+        return self._changes.name_update(index)
+
+    def begin_pass(self, is_training: bool, trainer_step: int | None, cache: Any) -> None:
+        """`trainer_step` names the weights of a pass that Transformers' Trainer runs. `cache` has
+        the keys and values of earlier passes, or is None."""
+        self._trainer_step, self._cache = trainer_step, cache
         if not is_training:
             self._skip_failed_iteration(None)
         self._check_pairing()
@@ -115,19 +141,21 @@ class TrainingState:
             if activity == _Activity.TRAINING:
                 self._select_recorded_layers(layer, rows.requires_grad or weights.requires_grad)
             elif activity is not None:
-                self._take_vote(_Vote(activity, True))
+                self._take_vote(*self._describe_changes(_Vote(activity, True)))
             is_required = torch.is_grad_enabled() and layer >= self._first_recorded_layer
             if is_required and not rows.requires_grad:
                 batch = (rows.detach().requires_grad_(), ids, weights)
             label = make_label("layer", needs_gradient(batch))
-            return submit_layer(self.client, self._experts.run_experts, layer, batch, label)
+            divisor = self._gradients.divisor
+            run_experts = functools.partial(self._experts.run_experts, gradient_divisor=divisor)
+            return submit_layer(self.client, run_experts, layer, batch, label)
 
     def end_pass(self) -> None:
         self.client.synchronize()
 
     def abort_pass(self, error: BaseException | None) -> None:
         """Fails the others' next step, and every later pass until the next iteration."""
-        self._has_failed, self._pending_activity = True, None
+        self._has_failed, self._pending_activity, self._cache = True, None, None
         if self._has_peers and not self._is_in_iteration:
             reason = f"a pass of rank {self.client.ranks[0]} has raised {error!r}"
             with contextlib.suppress(Error):  # The client may be closed.
@@ -199,11 +227,36 @@ class TrainingState:
                 + _RECOVERY_HINT
             )
 
-    def _take_vote(self, vote: _Vote, timeout: float | None = None) -> _Vote:
+    def _describe_changes(self, vote: _Vote) -> tuple[_Vote, int | None]:
+        """Returns `vote` with the state of the experts, and the index that names their values."""
         index = None if vote.is_not_training else self._trainer_step
+        changes, cache, self._cache = self._changes, self._cache, None
+        has_index = index is not None or self._is_in_iteration or is_called_by_trainer("train")
+        if changes is None or has_index:
+            return vote, index
+        return vote._replace(
+            has_unnamed_change=changes.has_unnamed_change(cache),
+            awaits_step=changes.awaits_step,
+            has_stepped=changes.has_stepped,
+        ), changes.update_index if changes.update_index >= 0 else None
+
+    def _take_vote(self, vote: _Vote, index: int | None, timeout: float | None = None) -> _Vote:
         result = _Vote(*reduce_maximum(self.client, vote, timeout, index))
         if result.activity == _Activity.TRAINING and result.is_not_training:
             raise Error(f"only some processes have begun a training pass; {_JOIN_HINT}")
+        if result.activity < _Activity.EVALUATING or result.has_trainable_experts:
+            return result  # No pass follows, or one that needs an index.
+        if result.has_unnamed_change:
+            raise InvalidArgument(
+                "a process has changed its experts other than by an optimizer's step after an "
+                "iteration, so one that skips a change and its pass would mix two models; "
+                + _UPDATE_HINT
+            )
+        if result.awaits_step and result.has_stepped:
+            raise InvalidArgument(
+                "only some processes have taken an optimizer's step for their trainable experts "
+                f"since the latest iteration; if that is intended, then {_UPDATE_HINT}"
+            )
         return result
 
     def _select_recorded_layers(self, layer: int, has_input_gradient: bool) -> None:
@@ -211,7 +264,8 @@ class TrainingState:
         layers = range(self._layer_count)
         trainable_layer = next(filter(self._experts.is_trainable, layers), len(layers))
         count = len(layers) - (layer if has_input_gradient else trainable_layer)
-        result = self._take_vote(_Vote(_Activity.TRAINING, False, trainable_layer in layers, count))
+        vote = _Vote(_Activity.TRAINING, False, trainable_layer in layers, count)
+        result = self._take_vote(*self._describe_changes(vote))
         # With frozen experts, a token's output and gradient do not depend on the others' batches.
         has_index = self._is_in_iteration or self._trainer_step is not None
         if result.has_trainable_experts and self._has_peers and not has_index:
@@ -222,13 +276,16 @@ class TrainingState:
             )
         if result.has_trainable_experts:
             self._gradients.prepare_pass()
-            self.has_trained_experts = True
+            self._has_trained_experts = True
+            if self._changes is not None:
+                self._changes.record_training_pass(trainable_layer in layers)
         self._first_recorded_layer = len(layers) - result.recorded_layer_count
 
     def _take_empty_passes(self, activity: _Activity, timeout: float | None) -> None:
         """Returns when no other process has a higher `activity`."""
         batch = make_empty_batch(self.client)
-        while (result := self._take_vote(_Vote(activity, True), timeout)).activity > activity:
+        vote, index = self._describe_changes(_Vote(activity, True))
+        while (result := self._take_vote(vote, index, timeout)).activity > activity:
             for layer in (
                 range(self._layer_count) if result.activity == _Activity.EVALUATING else ()
             ):

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import safetensors.torch
+import torch
 
 from hulmesh._model_identity import (
     HASHING_THREAD_COUNT,
@@ -27,7 +28,7 @@ from hulmesh._model_identity import (
     verify_digest,
 )
 from hulmesh.errors import Error, InvalidArgument
-from hulmesh.transformers._expert_function import describe_function
+from hulmesh.transformers._expert_function import describe_function, trace_activation
 from hulmesh.transformers._weights import WeightSource
 
 _HASHING_BATCH_SIZE = 2 * HASHING_THREAD_COUNT  # Experts.
@@ -79,10 +80,11 @@ class Version:
 
     weights_id: str
     base_id: str
-    digests: Digests
+    launch_id: str  # Of this process.
+    digests: Digests = dataclasses.field(default_factory=dict)
     step: int = 0
     expert_steps: dict[ExpertKey, int] = dataclasses.field(default_factory=dict)
-    update_count: int = 0  # It orders versions. Unlike `step`, it continues on another cluster.
+    update_count: int = 0  # Within the launch, whose versions it orders.
 
     def apply_update(self, digests: Mapping[ExpertKey, str | None], step: int) -> "Version":
         """Returns the version in which experts have `digests`. None stands for the initial one."""
@@ -91,7 +93,9 @@ class Version:
             key: self.expert_steps[key] if each == self.digests.get(key) else step
             for key, each in entries.items()
         }
-        return Version(self.weights_id, self.base_id, entries, step, steps, self.update_count + 1)
+        return dataclasses.replace(
+            self, digests=entries, step=step, expert_steps=steps, update_count=self.update_count + 1
+        )
 
     @functools.cached_property
     def name(self) -> str:
@@ -103,7 +107,7 @@ class Version:
 
     def encode_manifest(self) -> bytes:
         entries = [(*key, each, self.expert_steps[key]) for key, each in self.digests.items()]
-        return json.dumps([self.step, self.update_count, sorted(entries)]).encode()
+        return json.dumps([self.step, self.update_count, sorted(entries), self.launch_id]).encode()
 
     def get_file_name(self, key: ExpertKey | None = None) -> str:
         """Returns that of the manifest without `key`. Each name has a hash of the file's content,
@@ -149,12 +153,16 @@ class VersionDirectory:
             )
         path = max(paths, key=lambda each: each.stat().st_mtime_ns)
         try:
-            step, update_count, entries = json.loads(path.read_bytes())
+            step, update_count, entries, *launch_ids = json.loads(path.read_bytes())
             digests = {(layer, expert): digest for layer, expert, digest, _ in entries}
             steps = {(layer, expert): each for layer, expert, _, each in entries}
         except (OSError, TypeError, ValueError) as error:
             raise InvalidArgument(f"{path} cannot be read: {error}") from None
-        version = Version(initial.weights_id, initial.base_id, digests, step, steps, update_count)
+        # This launch may have rolled the updates of another back.
+        update_count = update_count if launch_ids == [initial.launch_id] else 0
+        version = dataclasses.replace(
+            initial, digests=digests, step=step, expert_steps=steps, update_count=update_count
+        )
         if version.name != name:
             raise InvalidArgument(
                 f"version={name!r} is no update of model_id={initial.weights_id!r}"
@@ -251,7 +259,7 @@ class VersionedWeights:
         """Follows updates that have restored this process's version without it, in other files."""
         version = self.version
         if self._directory is not None:
-            initial = Version(version.weights_id, version.base_id, {})
+            initial = Version(version.weights_id, version.base_id, version.launch_id)
             version = self._directory.read_version(initial, version.name)
         self.version = dataclasses.replace(version, update_count=update_count)
 
@@ -281,21 +289,24 @@ def open_versioned_weights(
     directory_path: str | os.PathLike[str] | None,
     version_name: str | None,
     store: Any,
+    launch_id: str = "",
+    device: torch.device | str = "cpu",
 ) -> VersionedWeights:
     """Takes the arguments of `parallelize`. Without `model_id`, hashes all experts of `source`."""
     if version_name is not None and directory_path is None:
         raise InvalidArgument(f"version={version_name!r} needs a version_directory")
     directory = None if directory_path is None else VersionDirectory.create(directory_path)
     digests: Digests = {}
-    weights_id = model_id
-    if not weights_id:
+    weights_id = base_id = model_id or ""
+    if not model_id:
         expert_count = modules[0].expert_shapes["down_proj"][0]
         keys = list(itertools.product(range(len(modules)), range(expert_count)))
         digests = _compute_source_digests(source, keys, store)
-        weights_id = derive_model_id(modules[0].config.model_type, digests)
-    function_description = repr([weights_id, *map(describe_function, modules)])
-    base_id = model_id or derive_model_id(modules[0].config.model_type, {}, function_description)
-    version = Version(weights_id, base_id, {})
+        model_type = modules[0].config.model_type
+        weights_id = derive_model_id(model_type, digests)
+        functions = [(describe_function(each), trace_activation(each, device)) for each in modules]
+        base_id = derive_model_id(model_type, {}, repr([weights_id, functions]))
+    version = Version(weights_id, base_id, launch_id)
     if directory is not None and version_name is not None:
         version = directory.read_version(version, version_name)
     return VersionedWeights(source, digests, version, directory)

@@ -60,7 +60,7 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, 
     )
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
     for module in {model, model.base_model}:
-        module.register_forward_pre_hook(parallelism._begin_pass, prepend=True)
+        module.register_forward_pre_hook(parallelism._begin_pass, prepend=True, with_kwargs=True)
         module.register_forward_hook(parallelism._end_pass)
         module.register_forward_hook(parallelism._leave_module, always_call=True)
     model.expert_parallelism = parallelism
@@ -152,8 +152,9 @@ def parallelize(
         if not state_dir and group is None and size > 1:
             group = create_process_group()
             launch_id = launch_id or get_launch_id(group)
+        store = get_store(group)
         weights = open_versioned_weights(
-            source, modules, model_id, version_directory, version, get_store(group)
+            source, modules, model_id, version_directory, version, store, launch_id, model.device
         )
         experts = LocalExperts(modules, weights, model.device, dtypes)
         for module in modules:
