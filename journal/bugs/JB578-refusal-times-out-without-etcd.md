@@ -22,7 +22,8 @@ A closed connection was rejected as evidence, since a live process can close it.
 ## What remains
 
 A machine that is paused or cut off, or that has no surviving neighbor on its host, may be alive with a path to etcd. It can then evict the others and get the refused expert, and no message tells that from its death.
-Such steps still time out, and name etcd.
+Even a single machine can do so, since a side of any size takes over from a root that has stopped writing. The others receive the same messages in both histories, so any rule that refuses in one repeats [JB409](JB409-evicted-machine-refuses-token.md) in the other.
+Forbidding that takeover would bring back the lasting outage of NW320. Such steps still time out, and name etcd.
 
 ## Cost
 
@@ -30,4 +31,4 @@ One more field in a link state. A machine in that state is also ready again.
 
 ## Test
 
-`test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd` in `tests/client/test_non_durable_jobs.py`, and `ExitDetectorTest`, which also requires the wait without a proof.
+`test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd` in `tests/client/test_non_durable_jobs.py`, and `ExitDetectorTest`, which also requires the wait without a proof. The first has an expected failure for a paused machine, which only `--runxfail` runs.

@@ -91,7 +91,10 @@ def test_job_goes_on_without_etcd():
             client.exchange({})
 
 
-def test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd():
+@pytest.mark.parametrize(
+    "fault", ["kill", pytest.param("pause", marks=pytest.mark.xfail(reason="JB578", run=False))]
+)
+def test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd(fault):
     flags = {"experts": 2, "top_k": 1, "expert_mode": "client", "placement": [0, 1] + [-1] * 4}
     with (
         start_small_cluster("6x1x1", allow_faults=True, **flags) as cluster,
@@ -101,7 +104,7 @@ def test_death_of_an_unneeded_machine_delays_no_refusal_without_etcd():
         client.exchange(batches, allow_refused=True)
         for member in range(2):
             cluster.inject_fault("kill", etcd_member=member)
-        cluster.inject_fault("kill", machine=3)
+        cluster.inject_fault(fault, machine=3)
         end_time = time.monotonic() + 5  # The root resigns after 3 s.
         while time.monotonic() < end_time:
             result = client.exchange(batches, allow_refused=True, timeout=30)
