@@ -179,7 +179,8 @@ struct Leave {
   HULMESH_FIELDS()
 };
 
-// Any other message counts as one too. See kClientHeartbeatInterval.
+// Any other message counts as one too. See kClientHeartbeatInterval. A node sends it during a
+// fetch, while the holder answers.
 struct Heartbeat {
   static constexpr auto kType = ClientMessageType::kHeartbeat;
   HULMESH_FIELDS()

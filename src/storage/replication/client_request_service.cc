@@ -5,6 +5,12 @@
 #include "storage/format/format1.h"
 
 namespace hulmesh {
+namespace {
+
+// Well below the time for which a client awaits a silent node.
+constexpr Duration kHolderPingInterval = std::chrono::milliseconds(500);
+
+}  // namespace
 
 ClientRequestService::ClientRequestService(const Dependencies& dependencies)
     : config_(dependencies.config),
@@ -75,7 +81,27 @@ void ClientRequestService::HandleConnectionClosed(ConnectionId connection) {
   });
 }
 
+void ClientRequestService::PingHolders(Time now) {
+  MachineSet holders;
+  for (const auto& [id, task] : tasks_) {
+    if (task.member_holder != kNoMachine) holders.Insert(task.member_holder);
+  }
+  const bool is_due = now >= ping_time_;
+  if (is_due || holders.IsEmpty()) ping_time_ = kNever;
+  if (!holders.IsEmpty()) ping_time_ = std::min(ping_time_, now + kHolderPingInterval);
+  if (!is_due) return;
+  for (const MachineId holder : holders.ToVector()) {
+    peers_.SendRequest(holder, Ping{}, [this, holder](EmptyReply) {
+      for (const auto& [id, task] : tasks_) {
+        if (task.member_holder == holder)
+          environment_.SendToClient(task.connection, EncodeClientMessage(Heartbeat{}));
+      }
+    });
+  }
+}
+
 void ClientRequestService::Poll(Time now) {
+  if (!tasks_.empty() || ping_time_ != kNever) PingHolders(now);
   for (auto& [id, task] : tasks_) {
     if (task.awaited == Awaited::kNothing) continue;
     task.bypass_time =
@@ -90,8 +116,9 @@ void ClientRequestService::Poll(Time now) {
 }
 
 Time ClientRequestService::GetNextDeadline() const {
-  Time deadline = kNever;
+  Time deadline = ping_time_;
   for (const auto& [id, task] : tasks_) {
+    if (task.member_holder != kNoMachine && ping_time_ == kNever) return Time{};
     if (task.awaited != Awaited::kNothing)
       deadline = std::min(deadline, task.bypass_time == kNever ? Time{} : task.bypass_time);
   }
@@ -221,6 +248,7 @@ void ClientRequestService::SearchNonMembers(Task& task) {
 void ClientRequestService::DownloadCopy(Task& task, MachineId holder,
                                         const std::optional<CopyKey>& direct_key) {
   task.BeginRound(direct_key ? Awaited::kNonMember : Awaited::kNothing);
+  task.member_holder = direct_key ? kNoMachine : holder;
   if (direct_key) {
     task.non_member = holder;
     task.tried_non_members.Insert(holder);
@@ -245,6 +273,7 @@ void ClientRequestService::DownloadCopy(Task& task, MachineId holder,
 
 void ClientRequestService::EndDownload(Task& task, MachineId holder, DownloadStatus status,
                                        const Seal* seal) {
+  task.member_holder = kNoMachine;
   if (status == DownloadStatus::kComplete) {
     return FinishTask(task, FetchReply{.token_count = seal->summary.token_count,
                                        .digest = seal->summary.digest,

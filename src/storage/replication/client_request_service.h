@@ -58,7 +58,8 @@ class ClientRequestService {
     std::vector<MachineId> slow_holders;  // Of the attempts with `timeout_count`.
     std::uint8_t timeout_count = 0;
     std::uint64_t download_id = 0;
-    bool is_outdated = false;  // An epoch has begun during the download.
+    MachineId member_holder = kNoMachine;  // Of the open download, unless that is direct.
+    bool is_outdated = false;              // An epoch has begun during the download.
     bool is_received = false;
     bool may_be_received = false;
     bool is_tracked = false;
@@ -102,6 +103,10 @@ class ClientRequestService {
   void SearchNonMembers(Task& task);
   void DownloadCopy(Task& task, MachineId holder, const std::optional<CopyKey>& direct_key = {});
   void EndDownload(Task& task, MachineId holder, DownloadStatus status, const Seal* seal);
+  // A window can wait long behind other traffic. Its client would take that silence for a fault,
+  // and its further attempts would lengthen the queue. So each reply of a holder is a heartbeat for
+  // it.
+  void PingHolders(Time now);
   void LookUpOutcome(Task& task);
   void FailFetch(Task& task, FetchStatus status);
   void ReportMissingResult(Task& task, const MachineSet& non_members_without_copy);
@@ -119,6 +124,7 @@ class ClientRequestService {
   bool is_active_ = false;
   TaskId task_id_ = 0;
   std::map<TaskId, Task> tasks_;
+  Time ping_time_ = kNever;  // Set while a task has a `member_holder`.
   Bytes row_buffer_;
 };
 

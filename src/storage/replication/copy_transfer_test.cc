@@ -55,6 +55,23 @@ TEST(CopyTransferTest, HolderWithoutMemoryReadsOnlyOnceItHasSome) {
   EXPECT_EQ(cluster.TakeFetched(3).value().rows.size(), 100U);
 }
 
+TEST(CopyTransferTest, ClientOfADelayedFetchGetsHeartbeatsOnlyWhileTheHolderAnswers) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0}, true, /*row_count=*/20000);
+  cluster.machines[3].is_client_paused = true;  // The download waits, as behind a long queue.
+  cluster.machines[3].store->HandleFetch(1, {1, step, 0});
+  cluster.Run(100ms);
+  const auto count_heartbeats = [&] {
+    const std::size_t byte_count = cluster.machines[3].client_bytes.size();
+    cluster.Run(1s);
+    return (cluster.machines[3].client_bytes.size() - byte_count) /
+           EncodeClientMessage(Heartbeat{}).size();
+  };
+  EXPECT_EQ(count_heartbeats(), 2U);
+  for (const MachineId holder : {0, 1, 2}) cluster.machines[holder].store.reset();
+  EXPECT_EQ(count_heartbeats(), 0U);
+}
+
 TEST(CopyTransferTest, WindowOfAFetchStaysSmallAtAShortRoundTrip) {
   EXPECT_LE(MeasureLargestWindow(/*latency=*/1ms, /*byte_time=*/1ns), 256U);
   // On a slow link, one doubling shows that the rate is the limit.

@@ -320,6 +320,7 @@ class TestStoreCluster {
         fetched.reply = Decode<FetchReply>(message->body);
         return fetched;
       }
+      if (message->type == Heartbeat::kType) continue;
       ++fetched_row_count;
       const TokenResult result = Decode<FetchRow>(message->body).result;
       fetched.rows[result.token_index].assign(result.row.begin(), result.row.end());

@@ -17,6 +17,7 @@ void SimulatedRequester::Fetch(StepId step, MachineId rank,
   AddRequest(EncodeClientMessage(FetchRequest{.step = step, .rank = rank}),
              [this, handle_reply = std::move(handle_reply),
               fetch](const ClientMessageView& message) mutable {
+               if (message.type == Heartbeat::kType) return false;
                if (message.type == FetchRow::kType) {
                  const auto row = Decode<FetchRow>(message.body);
                  fetch.rows.Resize(cluster_.GetConfig(), row.token_count);
