@@ -15,7 +15,7 @@ The session copied a call's expert ids and weights twice when it sent them, on w
 ## Fix
 
 They are sent from the step's own vectors, so the session allocates nothing that grows with a batch. The one exception, the copy of a discarded dispatch's unsent rows, is admitted, and a refusal cancels that step.
-A failed allocation of a few bytes on an I/O thread still ends the process.
+[JB1033](JB1033-worker-aborts-at-its-programs-limit.md) covers the small allocations.
 
 ## Cost
 

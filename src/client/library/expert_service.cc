@@ -504,6 +504,7 @@ bool ExpertService::PrepareBatch(int rank, Workspace& workspace) {
   const std::size_t slot_count = workspace.requests.GetSlots().size();
   workspace.slot_outputs.assign(slot_count, nullptr);
   try {
+    const AllocationRetries retries(/*is_enabled=*/false);
     void* const buffer =
         workspace.rows.Reserve(workspace.requests.GetByteCount(), *group_.memory_pool);
     std::ignore = workspace.outputs.Reserve(slot_count * 2 * group_.settings.hidden_size,

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "client/library/allocation_retries.h"
 
 namespace hulmesh::internal {
 
@@ -12,7 +13,14 @@ namespace hulmesh::internal {
 template <typename Function>
 [[nodiscard]] std::jthread StartThread(std::string_view purpose, Function function) {
   try {
-    return std::jthread(std::move(function));
+    return std::jthread([function = std::move(function)](const std::stop_token& stop) {
+      const AllocationRetries retries(/*is_enabled=*/true);
+      if constexpr (std::is_invocable_v<Function, std::stop_token>) {
+        function(stop);
+      } else {
+        function();
+      }
+    });
   } catch (const std::system_error& error) {
     throw Error(
         fmt::format("cannot start the client's thread for {}: {}; raise the limit on threads "

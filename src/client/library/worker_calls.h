@@ -7,6 +7,7 @@
 #include <mutex>
 #include <string>
 
+#include "client/library/allocation_retries.h"
 #include "client/library/deadline.h"
 #include "client/library/group_description.h"
 #include "client/library/model_gate.h"
@@ -31,6 +32,7 @@ class WorkerCalls {
     const RunningCall call(*this);
     if (is_closed_) return describe() + ": the client is closed";
     try {
+      const AllocationRetries retries(/*is_enabled=*/false);
       function();
       return {};
     } catch (const std::exception& error) {
