@@ -35,12 +35,25 @@ A machine's peak throughput alone would degrade all links of a saturated interfa
 The runs have 25 to 40 steps, at a load of about 270, and the fourth row at 500. At a load of 190, the second and the last row had no false degradation in 140 steps.
 An even load is the normal state, so the rule with the fewest false degradations was chosen.
 
+## Token buckets
+
+A shaper passes a burst at any rate. So a peak overstates a link ([NW864](bugs/NW864-token-bucket-degrades-healthy-links.md)), and a probe can clear a slow one ([NW868](bugs/NW868-token-bucket-clears-slow-link.md)).
+The first link that empties its bucket looks exactly like one that has become slow, and any history of one link fits some bucket. A rule therefore needs a bound on the bucket, and enough bytes to exceed it.
+
+| Option for NW864 | Result |
+|---|---|
+| The rest of the cluster's backlogs as a further reference | Up to 3 degraded links instead of 6. Backlogs are too rare, and their first samples include the burst |
+| Remember those rates | Not built. It misses the first link, and rates from an overload would hide later faults |
+| Ignore a backlog that follows a burst, for up to 1 s | Not built. A real slowdown within a busy pass would need ten short steps |
+| Measure each machine's sustained rate at its start | Not built. It saturates the network during every start, and is too low if the hosts share that |
+| **Probe another link before the report** | None in 56 steps. A real link at 10% is still drained after one short step, in 2 of 2 runs |
+
+An overdue check counts for the fault, since an overloaded host must still find it. A check keeps only 0.2 s of the slow rate in flight, so a failed one delays tokens by that much.
+A link whose rate has risen is checked again. I had overlooked that: the unit test's recovered link stayed at 3% of its own burst for ever.
+
 ## What remains
 
 - **NW865.** On overloaded hosts with data threads, healthy links have backlogs as slow as a cable at 10%, and hide it.
-- **NW864.** A peak can be the burst of a token bucket. With equal cables, buckets of 1 MB and one sender a step, up to 6 links were degraded after 10 to 15 of about 15 steps. With the rest of the cluster as a further reference, it is up to 3
-  after 6 to 11 of 14. The first link that empties its bucket looks exactly like one that has become slow. The steps took about 12% longer before that change, against 3 to 7 times as long with a slow link that is not found.
-- **NW868.** A slow link behind a bucket of 200 kB passes its probes, and gets traffic again in 4 to 6 of 29 steps. Ignoring a link that begins with a burst would fix NW864, and never drain this one.
 - Three slow links from or to one host, and a slow path between two hosts, count as a shared network. They need `--link-rate`.
 - A link that recovers is seen by its next probe, after 0.4 to 3.6 s.
 - The cost of reading the counters, and of the floods on hundreds of hosts, was not measured.

@@ -1,6 +1,6 @@
 # NW411: a slow link is never avoided without a link rate
 
-**Fixed, apart from NW865 and NW868.**
+**Fixed, apart from NW865.**
 
 ## Found by
 

@@ -16,4 +16,4 @@ A trace showed healthy links with backlogs of 30 to 100 Mbit/s, which become the
 
 ## Test
 
-None: it needs an overloaded host. `experiments/slow_link_detection.py` has the set-up.
+`LinkComparatorTest.SlowLinkIsFoundAlthoughItsPeersReportSlowBacklogs`, an expected failure.

@@ -161,15 +161,17 @@ std::size_t LinkSet::Transmit(const PollSet& poll_set) {
   return sent_bytes;
 }
 
-// Links that share a network slow each other down, so the rates of their backlogs come first.
 void LinkSet::CompareUnlimitedLinks() {
+  LinkComparator::Links links;
+  for (Port port = 0; port < kPortCount; ++port)
+    links[port] = {links_[port].GetRateEstimator(), node_.GetLinkMonitor().GetPeerRate(port)};
+  if (std::ranges::none_of(links, &LinkComparator::Link::estimator)) return;
+  comparator_.CompareLinks(links, ReadClock());
   for (Port port = 0; port < kPortCount; ++port) {
-    RateEstimator* estimator = links_[port].GetRateEstimator();
+    RateEstimator* estimator = links[port].estimator;
     if (estimator == nullptr) continue;
-    peak_rate_ = std::max(peak_rate_, estimator->GetPeakRate());
-    estimator->SetReferenceRate(
-        std::min(peak_rate_, node_.GetLinkMonitor().GetPeerRate(port).value_or(peak_rate_)));
-    node_.HandleUnlimitedLinkEstimate(port, static_cast<float>(estimator->GetFraction()),
+    const double fraction = comparator_.IsDegraded(port) ? estimator->GetFraction() : 1;
+    node_.HandleUnlimitedLinkEstimate(port, static_cast<float>(fraction),
                                       estimator->TakeBacklogRate());
   }
 }

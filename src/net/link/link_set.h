@@ -8,6 +8,7 @@
 #include "net/link/direct_server.h"
 #include "net/link/heartbeat_channel.h"
 #include "net/link/link.h"
+#include "net/link/link_comparator.h"
 #include "net/link/stall_monitor.h"
 #include "node/node.h"
 
@@ -110,7 +111,7 @@ class LinkSet {
   ThreadTimeReader thread_times_;
   StallMonitor stalls_;
   std::array<OverdueReply, kPortCount> overdue_replies_;
-  double peak_rate_ = 0;  // Of any link to another host, in bytes per second.
+  LinkComparator comparator_;
   bool wakes_neighbors_ = false;
   std::uint64_t decided_step_count_ = 0;
 };

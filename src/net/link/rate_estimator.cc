@@ -16,6 +16,9 @@ constexpr double kHealthyFraction = 0.75;
 constexpr double kRecoveredFraction = 0.5;
 // A traffic shaper passes a burst at any rate, so a throughput must be clearly above the estimate.
 constexpr double kMinRecoveryFactor = 1.5;
+// A link below kMaxSlowCapacity must also exceed that by this time of its rate, which is more than
+// a shaper's token bucket holds.
+constexpr Duration kMinExcessTime = 2s;
 constexpr double kProbeSampleCount = 2.5;  // At the estimated rate.
 // A probe is abandoned after this many times its expected duration.
 constexpr int kProbeTimeoutFactor = 2;
@@ -35,6 +38,7 @@ double GetMedian(std::array<double, 3> samples) {
 }  // namespace
 
 void RateEstimator::RecordObservation(const TcpObservation& observation) {
+  UpdateExcessBytes(observation);
   latest_ = observation;
   written_bytes_ = observation.written_bytes;
   peak_meter_.RecordObservation(observation);
@@ -80,22 +84,54 @@ void RateEstimator::RecordWrite(std::uint64_t byte_count, Time now) {
 
 std::size_t RateEstimator::TakeProbeBytes(Time now) {
   const std::optional<double> suspected_rate = std::exchange(suspected_rate_, {});
+  if (HasLongProbe(now)) {
+    if (std::exchange(refill_time_, latest_.time) == latest_.time) return 0;
+    return long_probe_bytes_ - std::min(long_probe_bytes_, latest_.GetUnacknowledgedBytes());
+  }
   // A degraded link's backlog gives samples by itself.
   if (now < probe_time_ || (IsDegraded() ? backlog_start_.has_value() : !suspected_rate)) return 0;
   if (IsDegraded() && is_unlimited_ && probe_count_++ == kMaxProbeCount) {
-    SetSamples(kHealthySamples);
+    ClearDegradation();
     return 0;
   }
   const double rate = IsDegraded() ? GetRate() : suspected_rate.value();
   const double byte_count = GetProbeBytes(rate);
   probe_time_ = now + GetProbeInterval(rate);
   probe_deadline_ = now + kProbeTimeoutFactor * ConvertToDuration(byte_count / rate);
+  long_probe_bytes_ = 0;
   throughput_start_.reset();
   return static_cast<std::size_t>(byte_count);
 }
 
+void RateEstimator::StartLongProbe(double slow_rate, Time deadline) {
+  long_probe_bytes_ = static_cast<std::uint64_t>(GetProbeBytes(slow_rate));
+  probe_deadline_ = deadline;
+}
+
+void RateEstimator::UpdateExcessBytes(const TcpObservation& observation) {
+  if (fraction_ >= kMaxSlowCapacity || !IsConnected()) {
+    excess_bytes_ = 0;
+    return;
+  }
+  const double expected_bytes =
+      kMinRecoveryFactor * GetRate() * ConvertToSeconds(observation.time - latest_.time);
+  excess_bytes_ =
+      std::max(0.0, excess_bytes_ + observation.GetWireBytesSince(latest_) - expected_bytes);
+}
+
+bool RateEstimator::DetectBurst(double rate) {
+  if (fraction_ >= kMaxSlowCapacity || rate < kMinRecoveryFactor * GetRate() ||
+      excess_bytes_ >= GetRate() * ConvertToSeconds(kMinExcessTime)) {
+    return false;
+  }
+  StartLongProbe(GetRate(), latest_.time + 2 * GetSampleTime());
+  probe_count_ = 0;
+  return true;
+}
+
 Time RateEstimator::GetNextDeadline() const {
   const bool may_have_backlog =
+      HasLongProbe(latest_.time) ||
       written_bytes_ >= latest_.counters.acknowledged_bytes + latest_.GetMinBacklogBytes();
   return std::min(GetThroughputDeadline(),
                   may_have_backlog ? latest_.time + PeakRateMeter::kMinWindow : kNever);
@@ -181,7 +217,7 @@ void RateEstimator::MeasureBacklog() {
       latest_.counters.retransmitted_bytes == start.counters.retransmitted_bytes;
   // Only the BacklogMeter degrades an unlimited link, since its peers' rates come from theirs.
   if (latest_.IsReceiverLateSince(start) ||
-      (!IsDegraded() && (is_unlimited_ || has_late_acknowledgements))) {
+      (!IsDegraded() && (is_unlimited_ || has_late_acknowledgements)) || DetectBurst(rate)) {
     return;
   }
   SetSamples({samples_[1], samples_[2], rate});
@@ -200,7 +236,8 @@ void RateEstimator::MeasureThroughput(bool has_backlog) {
   const double rate = latest_.GetRateSince(start);
   if (has_backlog || rate < std::min(kMinRecoveryFactor * GetRate(), GetMinHealthyRate()) ||
       latest_.counters.acknowledged_bytes <
-          start.counters.acknowledged_bytes + latest_.GetSampleBytes()) {
+          start.counters.acknowledged_bytes + latest_.GetSampleBytes() ||
+      DetectBurst(rate)) {
     return;
   }
   SetSamples({rate, rate, rate});

@@ -37,6 +37,14 @@ class RateEstimator {
   // Says that `byte_count` bytes are written after the latest observation.
   void RecordWrite(std::uint64_t byte_count, Time now);
 
+  // Keeps bytes in flight until `deadline`, but so few that they delay others by little even at
+  // `slow_rate`.
+  void StartLongProbe(double slow_rate, Time deadline);
+  void StopProbe() { probe_deadline_ = {}; }
+  void ClearDegradation() { SetSamples(kHealthySamples); }
+
+  [[nodiscard]] bool IsConnected() const { return latest_.time != Time{}; }
+  [[nodiscard]] const TcpObservation& GetLatestObservation() const { return latest_; }
   // Returns the fraction of the reference rate: exactly 1 unless the link is clearly slower.
   [[nodiscard]] double GetFraction() const { return fraction_; }
   // Returns the rate of a degraded link, and else the nominal one.
@@ -65,6 +73,13 @@ class RateEstimator {
   [[nodiscard]] Time GetThroughputDeadline() const;
   void SetSamples(const std::array<double, 3>& samples);
   void HandleFinding(const BacklogMeter::Finding& finding);
+  void UpdateExcessBytes(const TcpObservation& observation);
+  // Returns whether a token bucket at a very slow link's rate can explain a sample of `rate`. The
+  // link is then probed until such a bucket is empty.
+  [[nodiscard]] bool DetectBurst(double rate);
+  [[nodiscard]] bool HasLongProbe(Time now) const {
+    return long_probe_bytes_ > 0 && IsProbing(now);
+  }
   [[nodiscard]] bool DetectBacklog();
   void MeasureBacklog();
   void MeasureThroughput(bool has_backlog);
@@ -80,7 +95,10 @@ class RateEstimator {
       suspected_rate_;  // Of an unconfirmed finding, until the next TakeProbeBytes.
   Time probe_time_{};
   Time probe_deadline_{};
-  int probe_count_ = 0;  // Since the latest slow backlog.
+  std::uint64_t long_probe_bytes_ = 0;  // What the latest probe keeps in flight, if it is long.
+  Time refill_time_{};                  // Of the observation after which it has last added bytes.
+  double excess_bytes_ = 0;             // What a very slow link has lately carried beyond its rate.
+  int probe_count_ = 0;                 // Since the latest slow backlog.
   TcpObservation latest_;
   std::uint64_t written_bytes_ = 0;
   std::optional<TcpObservation> backlog_start_;

@@ -1,6 +1,5 @@
 #include "net/link/rate_estimator.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace hulmesh {
@@ -210,25 +209,6 @@ TEST_F(RateEstimatorTest, UnlimitedLinkIsHealthyWhileItsPeersAreAsSlow) {
   EXPECT_EQ(Run(1s, 2, 0.1), 1);
   estimator_.SetReferenceRate(kRate);  // The peers' load has ended.
   EXPECT_EQ(estimator_.GetFraction(), 1);
-}
-
-// An expected failure: NW864.
-TEST_F(RateEstimatorTest, LinkThatAloneEmptiesItsTokenBucketIsHealthy) {
-  SetUnlimited(0);
-  Run(kRoundTime, 0, 1);
-  RunShortSteps(1, 1'000'000, 100);
-  estimator_.SetReferenceRate(estimator_.GetPeakRate());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Run(1s, 2, 1), 1), "");
-}
-
-// An expected failure: NW868.
-TEST_F(RateEstimatorTest, SlowLinkStaysDegradedAlthoughItsTokenBucketPassesTheProbes) {
-  SetUnlimited(kRate);
-  Run(1s, 2, 0.1);
-  Run(1s, 0, 0.1);
-  ASSERT_LT(estimator_.GetFraction(), 1);
-  Run(10s, 0, 10);  // Each probe fits the bucket, which refills in between.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(estimator_.GetFraction(), 1), "");
 }
 
 TEST_F(RateEstimatorTest, ProbesOfALinkFarBelowItsNominalRateTakeATenthOfItsTime) {
