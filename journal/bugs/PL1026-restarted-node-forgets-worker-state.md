@@ -1,4 +1,4 @@
-# PL1026: a restarted node forgets that its worker is failing or blocked
+# PL1026, PL1031: a restarted node forgets that its worker is failing or blocked
 
 ## Found by
 

@@ -15,6 +15,7 @@ Only a token could clear the worker's failure, and a drained worker gets none.
 ## Fix
 
 The worker [probes](../worker-state.md#probes) the experts that return to it. If any worker or replica was failing, `undrain` computes the placement once more after those loads.
+The first fix made no probe on a worker that had never had a successful call, and so missed the reported case.
 
 ## Cost
 

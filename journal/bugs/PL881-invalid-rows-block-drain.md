@@ -19,7 +19,7 @@ The worker probes it after the load, and its node rejects the change if that fai
 
 ## Cost
 
-One more call for every three that raise, and one for each failing replica in each placement change. A worker keeps one row for each rank. A batch without a failure costs nothing more.
+One more call for every three that raise, and one for each failing replica that a placement change would rely on. A worker keeps one row for each rank. A batch without a failure costs nothing more.
 
 ## Test
 

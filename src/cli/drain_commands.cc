@@ -63,8 +63,12 @@ class Drainer {
   }
 
   void Undrain() {
-    if (!options_.keeps_placement && !(machines_ & status_.drained).IsEmpty()) {
-      RestorePlacement();
+    const MachineSet restored_machines =
+        options_.keeps_placement ? MachineSet() : machines_ & status_.drained;
+    PlacementRows rows;
+    if (!restored_machines.IsEmpty()) {
+      rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
+      RestorePlacement(rows);
     } else {
       requests_.SetStoppable(machines_, false, limits_);
     }
@@ -72,6 +76,7 @@ class Drainer {
     const MachineSet drained = machines_ & requests_.GetStatus(limits_).stoppable_machines;
     Require<Error>(drained.IsEmpty(), "another command has drained machines {} meanwhile",
                    drained.ToString());
+    if (needs_second_pass_) RestorePlacementAgain(rows, restored_machines);
     fmt::print("Machines {} are in service.\n", machines_.ToString());
   }
 
@@ -124,21 +129,22 @@ class Drainer {
     return machines_.IsSubsetOf(status_.stoppable_machines);
   }
 
-  void RestorePlacement() {
-    const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
+  void RestorePlacement(const PlacementRows& rows) {
     const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
     WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
               [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
     WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
               [&] { return !NeedsLostRank(rows, hosts); });
-    const auto install_rows = [&] {
-      InstallPlacement(
-          requests_, snapshot_.config, limits_,
-          [&](PlacementState& state) { return ComputeRestoredRows(rows, state); }, machines_);
+    const auto compute_rows = [&](PlacementState& state) {
+      needs_second_pass_ |= !state.basis.drained.IsSubsetOf(machines_) ||
+                            !state.status.failing_replicas.IsEmpty() ||
+                            !state.status.failing_hosts.IsEmpty();
+      return ComputeRestoredRows(rows, machines_ & state.basis.drained,
+                                 state.basis.drained - machines_, state);
     };
     requests_.SetStoppable(machines_, false, limits_);
     try {
-      install_rows();
+      InstallPlacement(requests_, snapshot_.config, limits_, compute_rows, machines_);
     } catch (const PlacementNotRestored& error) {
       throw Error(
           fmt::format("machines {} stay drained, but have experts again, and are not safe to "
@@ -151,13 +157,24 @@ class Drainer {
                              {internal::MakeDeadline(kStatusTimeout)});
       throw;
     }
-    if (status_.failing_replicas.IsEmpty() && status_.failing_hosts.IsEmpty()) return;
+  }
+
+  // While `machines` were still drained, another undrain may have emptied them again. And the
+  // probes of their loads have shown which further replicas are needed.
+  void RestorePlacementAgain(const PlacementRows& rows, const MachineSet& machines) {
+    const auto compute_rows = [&](PlacementState& state) {
+      return ComputeRestoredRows(rows, machines, state.basis.drained, state);
+    };
     try {
-      install_rows();  // The loads' probes have shown which further replicas are needed.
-    } catch (const OutcomeUnknown&) {
-      throw;
+      InstallPlacement(requests_, snapshot_.config, limits_, compute_rows, MachineSet());
     } catch (const Error& error) {
-      fmt::print(stderr, "hulmesh: warning: cannot adapt the replicas to the failing workers: {}\n",
+      const PlacementReply current =
+          requests_.GetPlacement({internal::MakeDeadline(kStatusTimeout)});
+      const MachineSet empty_machines = (machines & ListHosts(rows)) - ListHosts(current.rows);
+      Require<Error>(empty_machines.IsEmpty(),
+                     "machines {} are in service, but have no experts; see `hulmesh place`: {}",
+                     empty_machines.ToString(), error.what());
+      fmt::print(stderr, "hulmesh: warning: the placement may differ from the earlier one: {}\n",
                  error.what());
     }
   }
@@ -363,8 +380,9 @@ class Drainer {
   }
 
   [[nodiscard]] PlacementRows ComputeRestoredRows(const PlacementRows& rows,
+                                                  const MachineSet& restored_machines,
+                                                  const MachineSet& drained,
                                                   PlacementState& state) const {
-    const MachineSet drained = state.basis.drained - machines_;
     PlacementRows restored_rows = rows;
     // A failing replica that has moved away may pass its probe.
     const ReplicaSet failing_replicas = state.status.failing_replicas;
@@ -384,7 +402,7 @@ class Drainer {
     }
     state.status.failing_replicas = failing_replicas;
     // A worker without a callback gets its experts back. The root verifies that it has them.
-    for (const MachineId machine : (machines_ & state.basis.drained).ToVector()) {
+    for (const MachineId machine : (restored_machines - drained).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
     return restored_rows;
@@ -408,6 +426,7 @@ class Drainer {
   ClusterStatus status_;
   MachineSet machines_;
   std::optional<int> host_index_;
+  bool needs_second_pass_ = false;  // Of an undrain.
 };
 
 std::shared_ptr<DrainOptions> AddDrainOptions(CLI::App& command) {

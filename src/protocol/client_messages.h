@@ -464,7 +464,10 @@ struct LoadExperts {
   // Those of them that only the prepared or the retiring placement has. If their load fails,
   // another request follows without them.
   std::vector<std::vector<ExpertId>> transient_experts;
-  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts)
+  // Failing replicas whose experts lose another host in the prepared placement.
+  std::vector<LayerExpert> probed_experts;
+  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts,
+                 probed_experts)
 };
 
 struct ExpertsLoaded {

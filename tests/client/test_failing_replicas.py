@@ -1,6 +1,7 @@
 """A worker that raises for only some of its experts counts as no host of those (PL660)."""
 
 import contextlib
+import itertools
 import time
 
 import pytest
@@ -152,7 +153,9 @@ def test_invalid_rows_of_a_client_mark_no_replica():  # PL881
             raise ValueError("the input has a NaN")
         if expert == 0:
             row_counts.append(len(rows))
-        return run_scaling_expert(layer, expert, rows)
+        output = run_scaling_expert(layer, expert, rows)
+        rows[...] = 0x7FC0  # PL1030
+        return output
 
     with (
         start_small_cluster("1x1x1", expert_mode="client", copies=1, top_k=1) as cluster,
@@ -233,9 +236,26 @@ def test_undrain_restores_the_placement_of_a_repaired_worker(run_hulmesh, is_who
         exchange_and_check(client)
 
 
+def test_change_that_relies_on_a_failing_replica_probes_it():
+    with start_workers() as (cluster, _, function), cluster.connect() as client:
+        initial_rows = client.get_placement()
+        expert = make_replica_fail(cluster, client, function)
+        [row] = initial_rows
+        slot_count = len(row) // 4
+        rows = [
+            [*row[rank * slot_count :][:slot_count], -1 if rank else expert] for rank in range(4)
+        ]
+        client.apply_placement([list(itertools.chain(*rows))])
+        function.failing_experts.clear()
+        client.apply_placement(initial_rows)
+        exchange_and_check(client)
+
+
 def test_restarted_node_knows_the_failing_replicas_without_a_token():  # PL1026
     with start_workers(allow_faults=True) as (cluster, _, function), cluster.connect([0]) as client:
         expert = make_replica_fail(cluster, client, function)
+        function.failing_experts.clear()
+        function.fault = "block"  # The worker serves without another probe (PL1029).
         cluster.inject_fault("kill", machine=FAULTY_RANK)
         wait_for_member_count(cluster, 3)
         cluster.inject_fault("restart", machine=FAULTY_RANK)

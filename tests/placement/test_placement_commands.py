@@ -1,6 +1,9 @@
 """`drain`, `undrain` and `place` move experts only to machines that can serve them."""
 
 import contextlib
+import signal
+import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,6 +13,7 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
+    list_expert_sets,
     list_hosted_experts,
     make_batches,
     run_scaling_expert,
@@ -244,3 +248,33 @@ def test_machine_that_is_cut_off_gives_no_placement():
             cluster.inject_fault("kill", machine=machine)
         with pytest.raises(hulmesh.Unavailable):
             wait_until(lambda: not client.get_placement(timeout=2))  # Until it suspects its peers.
+
+
+def test_overlapping_undrains_restore_the_placement(run_hulmesh, hulmesh_path):  # OP1057
+    is_loading, may_load = threading.Event(), threading.Event()
+
+    def load_experts(rank, experts):
+        is_loading.set()
+        may_load.wait(60)
+
+    may_load.set()
+    with (
+        start_small_cluster(experts=8, placement=list(range(8)), expert_mode="client") as cluster,
+        cluster.connect(expert_fn=run_scaling_expert, load_fn=load_experts) as worker,
+    ):
+        expected = list_expert_sets(worker)
+        arguments = ("--state-dir", cluster.state_dir, "--machines")
+        run_hulmesh("drain", *arguments, "6-7")
+        may_load.clear()
+        is_loading.clear()
+        with subprocess.Popen([hulmesh_path, "undrain", *arguments, "6"]) as first_undrain:
+            try:
+                assert is_loading.wait(60)
+                first_undrain.send_signal(signal.SIGSTOP)
+                may_load.set()
+                wait_until(lambda: list_expert_sets(worker)[6])
+                run_hulmesh("undrain", *arguments, 7)
+            finally:
+                first_undrain.send_signal(signal.SIGCONT)
+        assert first_undrain.returncode == 0
+        assert list_expert_sets(worker) == expected

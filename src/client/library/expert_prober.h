@@ -5,10 +5,9 @@
 
 namespace hulmesh::internal {
 
-// A row for which an expert call has succeeded, or any row as long as none has.
 struct ProbeRow {
-  std::vector<std::byte> bytes;
-  Dtype dtype = Dtype::kBf16;
+  std::vector<std::byte> bytes;  // As before its call, which may overwrite it.
+  bool has_succeeded = false;
 };
 
 // Makes the calls of FailureTracker::TakeProbe, and discards their outputs. Thread-safe.
@@ -23,7 +22,7 @@ class ExpertProber {
         calls_(calls) {}
 
   // Calls the expert with copies of `row`. Returns whether that has failed, or std::nullopt if the
-  // worker has no model at present.
+  // worker has no model at present, or `row` is empty.
   [[nodiscard]] std::optional<bool> RunProbe(int rank, const FailureTracker::ExpertCall& probe,
                                              const ProbeRow& row) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/hash.h"
 #include "client/library/thread_start.h"
 
 namespace hulmesh::internal {
@@ -59,6 +60,9 @@ struct ExpertService::Workspace {
   Buffer rows;
   Buffer outputs;  // BF16.
   bool is_cheap = false;
+  // Selects the row that may become a ProbeRow. Has no value while the rank needs none.
+  std::optional<std::uint64_t> sample_number;
+  std::vector<std::byte> sampled_row;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot index; null if the expert failed.
 };
 
@@ -162,24 +166,33 @@ void ExpertService::SendDueReports(std::unique_lock<AdaptiveMutex>& lock) {
   }
 }
 
-void ExpertService::RecordFailures(std::size_t rank_index, const Workspace& workspace) {
+void ExpertService::CopySampledRow(Workspace& workspace) const {
+  const auto get_row_bytes = [&](std::size_t row) {
+    const DispatchDtype dtype = workspace.requests.GetSlots()[workspace.slot_indexes[row]].dtype;
+    return group_.settings.GetRowBytes(ConvertDtype(dtype));
+  };
+  const std::size_t sampled_row = workspace.sample_number.value() % workspace.slot_indexes.size();
+  const auto* begin = static_cast<const std::byte*>(workspace.rows.memory.get());
+  for (std::size_t row = 0; row < sampled_row; ++row) begin += get_row_bytes(row);
+  workspace.sampled_row.assign(begin, begin + get_row_bytes(sampled_row));
+}
+
+void ExpertService::RecordFailures(std::size_t rank_index, Workspace& workspace) {
   Rank& rank = ranks_[rank_index];
-  if (rank.failures.IsEmpty() && std::ranges::count(workspace.slot_outputs, nullptr) == 0) return;
   const auto slots = workspace.requests.GetSlots();
+  if (workspace.sample_number) {
+    const std::uint32_t index = workspace.slot_indexes[*workspace.sample_number % slots.size()];
+    const bool has_succeeded = workspace.slot_outputs[index] != nullptr;
+    if (ProbeRow& row = rank.probe_rows[slots[index].dtype]; has_succeeded || !row.has_succeeded)
+      row = {std::move(workspace.sampled_row), has_succeeded};
+  }
+  if (rank.failures.IsEmpty() && std::ranges::count(workspace.slot_outputs, nullptr) == 0) return;
   std::vector<FailureTracker::ExpertCall> calls;
-  const auto* row = static_cast<const std::byte*>(workspace.rows.memory.get());
-  bool needs_row = true;
   for (const std::uint32_t index : workspace.slot_indexes) {
     const LayerExpert expert{slots[index].layer, slots[index].expert};
     if (calls.empty() || calls.back().expert != expert)
-      calls.push_back({expert, 0, workspace.slot_outputs[index] == nullptr});
+      calls.push_back({expert, 0, slots[index].dtype, workspace.slot_outputs[index] == nullptr});
     ++calls.back().row_count;
-    const Dtype dtype = ConvertDtype(slots[index].dtype);
-    const std::byte* const begin = std::exchange(row, row + group_.settings.GetRowBytes(dtype));
-    if (calls.back().has_failed
-            ? index == workspace.slot_indexes.front() && !rank.failures.HasWorkingCall()
-            : std::exchange(needs_row, false))
-      rank.probe_row = {{begin, row}, dtype};
   }
   rank.failures.RecordBatch(calls);
   ReportFailures(rank_index);
@@ -190,14 +203,11 @@ void ExpertService::ReportFailures(std::size_t rank_index) {
   RankConnection& connection = connections_[rank_index];
   if (const std::optional<ExpertState> state = rank.failures.TakeReport(rank.confirmed_generation))
     connection.SendReplies(rank.confirmed_generation, EncodeClientMessage(*state));
-  if (rank.is_probing) return;
-  if (rank.failures.HasProbe() && !is_stopped_) {
-    rank.is_probing = true;
+  if (rank.failures.HasProbe() && !is_stopped_ && !std::exchange(rank.is_probing, true))
     probing_ranks_.push_back(rank_index);
-  } else if (!rank.pending_confirmation.empty() &&
-             std::ranges::all_of(rank.running_generations, [&](std::uint64_t generation) {
-               return generation == rank.confirmed_generation;
-             })) {
+  const auto is_confirmed = [&](std::uint64_t each) { return each == rank.confirmed_generation; };
+  if (!rank.pending_confirmation.empty() && !rank.failures.IsLoadWaiting() &&
+      std::ranges::all_of(rank.running_generations, is_confirmed)) {
     connection.SendReplies(rank.confirmed_generation, std::exchange(rank.pending_confirmation, {}));
   }
 }
@@ -208,12 +218,12 @@ void ExpertService::RestrictExperts(std::size_t rank_index, const PlacementRows&
 }
 
 void ExpertService::ConfirmExperts(std::size_t rank_index, std::uint64_t connection_generation,
-                                   const PlacementRows& experts, Bytes reply) {
+                                   const LoadExperts& request, Bytes reply) {
   std::unique_lock<AdaptiveMutex> lock(mutex_);
   Rank& rank = ranks_[rank_index];
   rank.confirmed_generation = connection_generation;
   rank.pending_confirmation = std::move(reply);
-  rank.failures.SetExperts(experts);
+  rank.failures.SetExperts(request.experts, request.probed_experts);
   ReportFailures(rank_index);
   const bool needs_thread = rank.is_probing;
   lock.unlock();
@@ -229,9 +239,7 @@ void ExpertService::ClearFailures() {
 }
 
 bool ExpertService::TakeProbeTurn() {
-  is_probe_turn_ =
-      !probing_ranks_.empty() && (!is_probe_turn_ || waiting_ranks_.empty() ||
-                                  !ranks_[probing_ranks_.front()].pending_confirmation.empty());
+  is_probe_turn_ = !probing_ranks_.empty() && (!is_probe_turn_ || waiting_ranks_.empty());
   return is_probe_turn_;
 }
 
@@ -246,7 +254,8 @@ void ExpertService::RunNextProbe(std::unique_lock<AdaptiveMutex>& lock) {
   }
   if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
   Lease lease = rank.lease;
-  const ProbeRow row = rank.probe_row;
+  const ProbeRow row = rank.probe_rows[probe->dtype];
+  const std::uint64_t generation = rank.running_generations.emplace_back(rank.confirmed_generation);
   const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
   --free_call_count_;
   const bool needs_thread = CanStartCall();
@@ -257,6 +266,7 @@ void ExpertService::RunNextProbe(std::unique_lock<AdaptiveMutex>& lock) {
 
   lock.lock();
   ++free_call_count_;
+  rank.running_generations.erase(std::ranges::find(rank.running_generations, generation));
   rank.failures.RecordProbe(*probe, has_failed);
   if (!is_stopped_) probing_ranks_.push_back(rank_index);
   ReportFailures(rank_index);
@@ -433,6 +443,8 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     fast_batch_count_ += is_slow ? 0 : 1;
     const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
     rank.running_generations.push_back(workspace.generation);
+    workspace.sample_number.reset();
+    if (!rank.failures.IsEmpty()) workspace.sample_number = MixBits(batch_number);
     unlock_and_request_thread(is_slow && CanStartCall());
     const Duration duration = RunExperts(group_.ranks[rank_index], workspace);
     leases.clear();
@@ -533,6 +545,7 @@ Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   const bool is_prepared = PrepareBatch(rank, workspace);
   workspace.start_time = Clock::now();
   if (!is_prepared) return {};
+  if (workspace.sample_number) CopySampledRow(workspace);
   const std::span indexes = workspace.slot_indexes;
   const ModelGate::ExpertScope scope(calls_.GetModelGate(), workspace.requests.GetModelHash());
   workspace.is_model_changing = scope.GetAdmission() == ModelGate::Admission::kOtherModel;

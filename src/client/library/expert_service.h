@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <deque>
 #include <future>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -40,10 +41,10 @@ class ExpertService {
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Precedes the drop of the rank's other experts, and the barrier before that.
   void RestrictExperts(std::size_t rank_index, const PlacementRows& experts);
-  // Sends `reply`, the ExpertsLoaded for `experts`, once the node knows which of them are failing,
+  // Sends `reply`, the ExpertsLoaded for `request`, once the node has the results of its probes,
   // and the rank's calls for earlier connections have returned: the node cannot know of those.
   void ConfirmExperts(std::size_t rank_index, std::uint64_t connection_generation,
-                      const PlacementRows& experts, Bytes reply);
+                      const LoadExperts& request, Bytes reply);
   // Follows an update of the weights.
   void ClearFailures();
   // Drops the requests that wait, and later ones.
@@ -74,7 +75,7 @@ class ExpertService {
     RangeSet cancelled_ids;
     std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
     FailureTracker failures;
-    ProbeRow probe_row;
+    std::map<DispatchDtype, ProbeRow> probe_rows;  // One that has succeeded, if any has.
     bool is_probing = false;  // It is among `probing_ranks_`, or its probe runs.
     // Of the connection of the latest ConfirmExperts, whose reply may wait for the probes.
     std::uint64_t confirmed_generation = 0;
@@ -113,10 +114,12 @@ class ExpertService {
   // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
   [[nodiscard]] bool IsCancelled(Workspace& workspace);
   static void DropCancelledRequests(Rank& rank);
-  void RecordFailures(std::size_t rank_index, const Workspace& workspace);
+  void RecordFailures(std::size_t rank_index, Workspace& workspace);
+  // Sets the `sampled_row` of a prepared batch.
+  void CopySampledRow(Workspace& workspace) const;
   // Queues the rank's probes, and sends its due messages. The mutex keeps those in order.
   void ReportFailures(std::size_t rank_index);
-  // Probes take turns with batches, unless a load waits for them.
+  // Probes take turns with batches.
   [[nodiscard]] bool TakeProbeTurn();
   // Releases `lock` during the call.
   void RunNextProbe(std::unique_lock<AdaptiveMutex>& lock);

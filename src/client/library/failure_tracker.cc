@@ -29,7 +29,7 @@ void FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
     if (!call.has_failed) continue;
     Failure& failure = failures_[call.expert];
     failure.call_count = std::min(failure.call_count + 1, kMaxFailureCount);
-    failure.row_count = call.row_count;
+    failure.latest_call = call;
   }
   for (const ExpertCall& call : calls) {
     if (!call.has_failed) RecordSuccess(call);
@@ -42,6 +42,7 @@ void FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
     is_report_due_ = true;  // Each report ends a probation.
     return CancelProbes();
   }
+  if (is_load_waiting_) return;  // Invalid rows would otherwise add probes for ever.
   for (const ExpertCall& call : calls) {
     const auto entry = failures_.find(call.expert);
     if (entry != failures_.end() && entry->second.call_count == kMaxFailureCount &&
@@ -81,13 +82,19 @@ void FailureTracker::RestrictExperts(const PlacementRows& experts) {
   held_experts_ = CombineExperts(held_experts_, experts, std::ranges::set_intersection);
 }
 
-void FailureTracker::SetExperts(const PlacementRows& experts) {
-  std::vector<LayerExpert> candidates;
+void FailureTracker::SetExperts(const PlacementRows& experts,
+                                std::vector<LayerExpert> probed_experts) {
   for (const auto& [expert, failure] : failures_) {
-    if (failure.is_marked || !IsHeld(expert)) candidates.push_back(expert);
+    if (!IsHeld(expert)) probed_experts.push_back(expert);
   }
   held_experts_ = experts;
-  for (const LayerExpert& expert : candidates) AddProbe(expert, failures_.at(expert));
+  is_load_waiting_ = false;
+  for (const LayerExpert& expert : probed_experts) {
+    const auto entry = failures_.find(expert);
+    if (entry == failures_.end() || !IsHeld(expert)) continue;
+    AddProbe(expert, entry->second);
+    is_load_waiting_ = true;
+  }
 }
 
 void FailureTracker::AddProbe(const LayerExpert& expert, Failure& failure) {
@@ -99,7 +106,7 @@ void FailureTracker::CancelProbes() {
     if (const auto entry = failures_.find(expert); entry != failures_.end())
       entry->second.is_probe_due = false;
   }
-  is_recovering_ = needs_control_probe_ = false;
+  is_recovering_ = needs_control_probe_ = is_load_waiting_ = false;
 }
 
 std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
@@ -114,10 +121,12 @@ std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
         !IsHeld(expert)) {
       continue;
     }
+    ExpertCall probe = entry->second.latest_call;
     // A worker that fails for a lack of memory must not recover through a smaller call.
-    return ExpertCall{expert, failed_batch_count_ == kMaxFailureCount ? failed_batch_row_count_
-                                                                      : entry->second.row_count};
+    if (failed_batch_count_ == kMaxFailureCount) probe.row_count = failed_batch_row_count_;
+    return probe;
   }
+  is_load_waiting_ = false;
   is_report_due_ |= std::exchange(is_recovering_, false);
   return std::nullopt;
 }

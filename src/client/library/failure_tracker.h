@@ -17,6 +17,7 @@ class FailureTracker {
   struct ExpertCall {
     LayerExpert expert;
     std::size_t row_count = 0;
+    DispatchDtype dtype = DispatchDtype::kBf16;
     bool has_failed = false;
   };
 
@@ -24,7 +25,6 @@ class FailureTracker {
   [[nodiscard]] bool IsEmpty() const {
     return failures_.empty() && !IsFailing() && working_call_.has_value();
   }
-  [[nodiscard]] bool HasWorkingCall() const { return working_call_.has_value(); }
   // `calls` is not empty.
   void RecordBatch(std::span<const ExpertCall> calls);
   // The weights have changed. Each expert's next failure makes its probe due.
@@ -32,8 +32,11 @@ class FailureTracker {
 
   // No further probe is for another expert than these, which have one row or one per layer.
   void RestrictExperts(const PlacementRows& experts);
-  // Follows a load. Makes a probe due for each expert that is marked, or returns after a failure.
-  void SetExperts(const PlacementRows& experts);
+  // Follows a load. Makes a probe due for `probed_experts`, and for each one that returns after a
+  // failure.
+  void SetExperts(const PlacementRows& experts, std::vector<LayerExpert> probed_experts);
+  // True until those probes have ended.
+  [[nodiscard]] bool IsLoadWaiting() const { return is_load_waiting_; }
 
   [[nodiscard]] bool HasProbe() const { return !probes_.empty(); }
   // Returns the call to make, if one is still needed. RecordProbe must precede the next one.
@@ -47,7 +50,7 @@ class FailureTracker {
  private:
   struct Failure {
     int call_count = 0;  // Consecutive ones.
-    std::size_t row_count = 0;
+    ExpertCall latest_call;
     bool is_marked = false;
     bool is_probe_due = false;
   };
@@ -73,6 +76,7 @@ class FailureTracker {
   // back.
   bool needs_control_probe_ = false;
   bool is_control_probe_running_ = false;
+  bool is_load_waiting_ = false;
   bool is_report_due_ = false;
   std::uint64_t reported_generation_ = 0;
 };

@@ -171,8 +171,7 @@ void WeightLoader::SendReply(std::size_t rank_index, const Request& request,
   Bytes reply = EncodeClientMessage(
       ExpertsLoaded{request.message.request_id, TruncateText(error, kMaxTextBytes)});
   if (!error.empty()) return connections_[rank_index].SendReplies(request.generation, reply);
-  experts_.ConfirmExperts(rank_index, request.generation, request.message.experts,
-                          std::move(reply));
+  experts_.ConfirmExperts(rank_index, request.generation, request.message, std::move(reply));
 }
 
 bool WeightLoader::WaitForFirstLoads(TimePoint quiet_time, TimePoint deadline) {

@@ -150,6 +150,19 @@ ExpertLoadState WorkerManager::GetLoadState(const MachineSet& absent_hosts,
   return state;
 }
 
+std::vector<LayerExpert> WorkerManager::ListProbedExperts() const {
+  const PlacementTable& table = context_.registry.placements;
+  if (table.FindPrepared() == nullptr) return {};
+  const Placement& prepared = *table.FindPrepared()->placement;
+  std::vector<LayerExpert> experts = ListFailingExperts();
+  std::erase_if(experts, [&](const LayerExpert& each) {
+    return !Replica{each.layer, each.expert, context_.machine}.IsIn(prepared) ||
+           std::ranges::includes(prepared.GetHosts(each.layer, each.expert),
+                                 table.GetCurrent().placement->GetHosts(each.layer, each.expert));
+  });
+  return experts;
+}
+
 std::vector<LayerExpert> WorkerManager::ListPreparedExperts(bool needs_all_layers) const {
   const PlacementTable& table = context_.registry.placements;
   PlacementRows rows = ListHostedExperts(
@@ -259,7 +272,9 @@ void WorkerManager::Poll() {
   UpdateFaultTime();
   RepeatFailedLoad();
   if (!worker_ || !HasPendingLoad()) return;
-  context_.send_to_client(worker_->connection, EncodeClientMessage(worker_->loader.TakeRequest()));
+  LoadExperts request = worker_->loader.TakeRequest();
+  request.probed_experts = ListProbedExperts();
+  context_.send_to_client(worker_->connection, EncodeClientMessage(request));
 }
 
 }  // namespace hulmesh

@@ -75,6 +75,8 @@ class WorkerManager {
   [[nodiscard]] std::optional<LayerExpert> FindDependentExpert(
       std::span<const LayerExpert> experts, const MachineSet& absent_hosts,
       const ReplicaSet& failing_replicas) const;
+  // Returns LoadExperts::probed_experts.
+  [[nodiscard]] std::vector<LayerExpert> ListProbedExperts() const;
   [[nodiscard]] std::vector<LayerExpert> ListPreparedExperts(bool needs_all_layers) const;
 
   const ExchangeContext& context_;

@@ -38,8 +38,8 @@ constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries
 
 // Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
 // other may be that of calls with few rows.
-std::vector<double> ComputeRowCosts(const ClusterConfig& config,
-                                    std::span<const ComputeLoad> loads) {
+std::vector<double> ComputeRowCosts(const ClusterConfig& config, std::span<const ComputeLoad> loads,
+                                    const MachineSet& slow_hosts) {
   const ComputeSpeeds speeds = EstimateComputeSpeeds(loads);
   if (!speeds.is_bound) return {};
   const double rate =
@@ -47,7 +47,7 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
   const double token_nanoseconds =
       1e9 * static_cast<double>(config.GetDispatchRowBytes() + config.GetResultRowBytes()) / rate;
   std::vector<double> costs(loads.size(), speeds.median_row_nanoseconds / token_nanoseconds);
-  for (const MachineId host : speeds.slow_hosts.ToVector())
+  for (const MachineId host : (speeds.slow_hosts & slow_hosts).ToVector())
     costs[host] = loads[host].row_nanoseconds / token_nanoseconds;
   return costs;
 }
@@ -80,12 +80,9 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
   layers_[outcome.layer].AddStep(outcome.totals.token_count);
   if (!state_.IsRoot()) return;
   UpdateHosts();
-  const ComputeSpeeds speeds = EstimateComputeSpeeds(state_.compute_loads);
-  if ((speeds.is_bound && !is_compute_bound_) || !speeds.slow_hosts.IsSubsetOf(slow_hosts_)) {
+  if (speeds_.AddStep(EstimateComputeSpeeds(state_.compute_loads))) {
     for (LayerSchedule& layer : layers_) layer.RequestSearch();
   }
-  is_compute_bound_ = speeds.is_bound;
-  slow_hosts_ = speeds.slow_hosts;
   if (outcome.totals.refused_count > 0) needs_repair_ = true;
 }
 
@@ -324,7 +321,7 @@ HostConstraints Rebalancer::MakeConstraints(const MachineSet& trial_hosts) const
         (group.serving_hosts | (group.machines & trial_hosts)) - state_.record.drained;
   }
   constraints.redundancy = RedundancyRule(config, constraints.available_hosts, std::move(groups));
-  constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
+  constraints.row_costs = ComputeRowCosts(config, state_.compute_loads, speeds_.GetSlowHosts());
   for (const MachineId machine : constraints.available_hosts.ToVector()) {
     const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
     const int worker_limit = worker.client.LoadsOnRequest() ? worker.client.expert_slot_count : 0;

@@ -10,6 +10,7 @@
 #include "control/rebalancer/demand_collector.h"
 #include "control/rebalancer/layer_schedule.h"
 #include "control/rebalancer/packed_hosts.h"
+#include "control/rebalancer/speed_filter.h"
 #include "protocol/cluster_status.h"
 
 namespace hulmesh {
@@ -144,8 +145,7 @@ class Rebalancer {
   // that leave an idle cluster cause no moves.
   MachineSet serving_hosts_;
   MachineSet drained_machines_;
-  bool is_compute_bound_ = false;
-  MachineSet slow_hosts_;
+  SpeedFilter speeds_;
   MachineSet probation_workers_;  // Both as of the latest UpdateHosts.
   ReplicaSet failing_replicas_;
   PlacementVersion placement_version_ = 0;

@@ -132,6 +132,43 @@ TEST_F(RebalancerTest, RepairPreemptsABlockedSearchAtOnceAndABlockedRepairLater)
   }
 }
 
+TEST_F(RebalancerTest, RepairPreemptsOneWhoseNewHostIsPaused) {  // PL81
+  ClusterState& state = driver_.GetState();
+  const auto run_steps = [&] {
+    StepTokens tokens{.top_k = kTopK};
+    tokens.expert_ids.resize(kMachineCount);
+    for (int step = 0; step < 2; ++step) driver_.RunStep(tokens, /*refused_count=*/1);
+  };
+  driver_.SetBlockedHosts(state.view.members);
+  state.absent_workers = MachineSet(GetHosts()[20]);
+  run_steps();
+  const VersionedPlacement* prepared = state.registry.placements.FindPrepared();
+  ASSERT_NE(prepared, nullptr);
+  const MachineSet paused_hosts(prepared->placement->GetHosts(0, 20));
+  driver_.SetBlockedHosts(paused_hosts);
+  state.absent_workers = state.absent_workers | paused_hosts;
+  run_steps();
+  EXPECT_TRUE(HasHostIn(GetHosts()[20], state.view.members - state.absent_workers));
+}
+
+TEST_F(RebalancerTest, WorkersThatAreSlowInTurnSoonMoveNothing) {  // PL1121
+  ClusterState& state = driver_.GetState();
+  const auto slow_down_host = [&](int index, int step_count) {
+    const MachineId host = GetHosts()[3][index];
+    state.compute_loads = std::vector<ComputeLoad>(kMachineCount, {false, 10'000'000});
+    state.compute_loads.Set(host, {true, 50'000'000});
+    RunSkewedSteps(step_count, 3);
+    return host;
+  };
+  RunSkewedSteps(3, 3);
+  slow_down_host(0, 2);
+  const HostLists expected = GetHosts();
+  for (int step = 0; step < 4; ++step) slow_down_host(step % 2, 1);
+  EXPECT_EQ(GetHosts(), expected);
+  const MachineId slow_host = slow_down_host(0, 4);
+  EXPECT_THAT(GetHosts()[3], testing::Not(testing::Contains(slow_host)));
+}
+
 TEST_F(RebalancerTest, ReplacesAFailingReplicaAndNeverReliesOnOne) {
   std::vector<Replica>& failing_replicas = driver_.GetState().failing_replicas.replicas;
   const MachineId working_host = GetHosts()[7].front() == 9 ? 10 : 9;
