@@ -17,13 +17,13 @@ constexpr Epoch kEpochsPerMember = kEpochGap / (1 + kEtcdMemberCount);
 // has a minimum that grows with the wall clock, faster than a cluster uses it.
 constexpr UnixMilliseconds kClockOrigin = 1'735'689'600'000;  // 2025-01-01.
 constexpr std::uint64_t kMaxClockSeconds = 3'000'000'000;     // Leaves epochs for 100 recoveries.
-constexpr StepId kStepsPerSecond = 256'000;
-constexpr LogPosition kPositionsPerSecond = 10 * kStepsPerSecond;
-// Steps and jobs are divided into blocks, with one partition for each member. A recovery starts in
-// the first half of its member's. Step numbers stay below 2^53, and so exact in JSON, for 700
-// recoveries.
-constexpr std::uint64_t kPartitionSize = 2 * kStepGap;
-constexpr std::uint64_t kBlockSize = kEtcdMemberCount * kPartitionSize;
+constexpr LogPosition kPositionsPerSecond = 2'560'000;
+// Steps and jobs are divided into partitions, which belong to the members in turn. Each has room
+// for all times, so of two recoveries in one partition the later starts above what the earlier has
+// used. Step numbers stay below 2^53, and so exact in JSON, for at least 29 recoveries.
+constexpr StepId kStepsPerSecond = 32'000;
+constexpr std::uint64_t kPartitionSize = 100'000'000'000'000;
+static_assert(kMaxClockSeconds * kStepsPerSecond + 2 * kStepGap + kStepGap <= kPartitionSize);
 // A process draws an odd incarnation, so none takes the recovery's epoch for its own.
 constexpr std::uint64_t kAbsentIncarnation = 2;
 
@@ -36,11 +36,8 @@ Number SkipNumbers(Number number, Number gap, std::uint64_t minimum) {
 // Returns a step or job number that is more than kStepGap above `number`. A recovery from another
 // member returns a number of another partition.
 std::uint64_t SkipToUnusedNumber(std::uint64_t number, std::uint64_t seconds, int member) {
-  const std::uint64_t clock_count = seconds * kStepsPerSecond;
-  const std::uint64_t block = std::max(clock_count / kStepGap, number / kBlockSize);
-  std::uint64_t member_number =
-      block * kBlockSize + member * kPartitionSize + clock_count % kStepGap;
-  while (member_number <= number + kStepGap) member_number += kBlockSize;
+  std::uint64_t member_number = member * kPartitionSize + 2 * kStepGap + seconds * kStepsPerSecond;
+  while (member_number <= number + kStepGap) member_number += kEtcdMemberCount * kPartitionSize;
   return member_number;
 }
 

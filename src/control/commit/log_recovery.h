@@ -19,8 +19,9 @@ struct LogRecovery {
 // checkpoint is then ahead of the log. All jobs end, and all machines count as restarted. The known
 // outcomes stay until the holders have identified their copies. `replica` has the log up to `head`.
 // `member` is the index of the etcd member that has it. Recoveries from two members give disjoint
-// steps and jobs, even if one has missed the other, and then the later may be lower. Throws Error
-// if the log has no epoch.
+// steps and jobs, even if one has missed the other, and then the later may be lower. So do those
+// from two disks of one member, if `now` is right and the earlier one's cluster has stopped. Throws
+// Error if the log has no epoch.
 [[nodiscard]] LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica,
                                           LogHead head, UnixMilliseconds now, int member);
 

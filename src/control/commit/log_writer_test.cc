@@ -1,7 +1,6 @@
 #include "control/commit/log_writer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control/commit/checkpoint_checks.h"
 #include "control/commit/log_reader.h"
@@ -179,10 +178,9 @@ TEST_F(LogWriterTest, RecoveriesFromDifferentMembersShareNoEpoch) {
     EXPECT_GE(epochs[index] - epochs[index - 1], 100'000);
 }
 
-// An expected failure (OP150): only the clock's offset separates them, and it has a period.
-TEST_F(LogWriterTest, RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber) {
+TEST_F(LogWriterTest, RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber) {  // OP150
   constexpr UnixMilliseconds kNow = 1'800'000'000'000;
-  constexpr UnixMilliseconds kOffsetPeriod = 1'953'125'000;  // 22.6 days.
+  constexpr StepId kMaxStepsPerMillisecond = 32;
   const auto recover = [](KeyValueStore& store, UnixMilliseconds now) {
     const Process reader(store, 3);
     const LogRecovery recovery =
@@ -193,10 +191,17 @@ TEST_F(LogWriterTest, RecoveriesFromTwoDisksOfOneMemberShareNoStepNumber) {
   ASSERT_TRUE(root_.WriteEpoch());
   // These put the numbers ahead of the clock.
   for (int count = 0; count < 3; ++count) recover(store_, kNow);
-  KeyValueStore other_disk = store_;
-  const StepId first_step = recover(store_, kNow);
-  const StepId second_step = recover(other_disk, kNow + kOffsetPeriod);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first_step, second_step), "second_step");
+  KeyValueStore first_disk = store_;
+  const StepId first_step = recover(first_disk, kNow);
+  // From a second to 30 years. 22.6 days were the period of an earlier rule.
+  for (const UnixMilliseconds delay :
+       {1000LL, 86'400'000LL, 1'953'125'000LL, 31'250'000'000LL, 1'000'000'000'000LL}) {
+    KeyValueStore second_disk = store_;
+    const StepId second_step = recover(second_disk, kNow + delay);
+    EXPECT_TRUE(second_step >= first_step + delay * kMaxStepsPerMillisecond ||
+                second_step + kStepGap <= first_step)
+        << "delay=" << delay << " first_step=" << first_step << " second_step=" << second_step;
+  }
 }
 
 }  // namespace
