@@ -48,7 +48,7 @@ etcd does not sync its commit index, and `--force-new-cluster` discards the entr
 | Option | Verdict |
 |---|---|
 | Always commit those entries in the copy | A deposed leader has entries that the other two have replaced. Its outcome would contradict an acknowledged one |
-| Import them if the recovered member had no entry of a later term | It needs only one old member, and is right for that member's latest data. A backup lacks the later term, and no check can tell a backup from a disk |
+| Import them if the recovered member had no entry of a later term | It needs only one old member, and is right for that member's latest data. A backup lacks the later term, and no check can tell a backup from a disk. A replaced member's id does tell its data |
 | Import those that two members have | A committed entry stays on two members, so none differs from an entry that two have. The recovered member counts as one. Alone, it loses the last acknowledged step if only one member returns after a power loss ([ST880](bugs/ST880-only-returning-member-loses-last-outcome.md)) |
 | **Either of the two** | Chosen. The first covers one returning member, and the second a survivor of a later term. The wrong outcome needs a backup, which the guarantees exclude; the loss needed only a late host |
 
@@ -64,7 +64,7 @@ The absence of an outcome of a job that the recovery has ended or skipped proves
 | No answer until the import | If the disks are really lost, each call would wait for its timeout |
 | **`ResultUnreachable` at once** | Chosen. A fetch says the same of these steps |
 
-A holder keeps such a sealed copy, and looks up the first call of each job every 5 s. An import writes no log entry, so nothing else would tell it. The recovery's pin now includes the gap; before, the next expiry deleted imported outcomes that an absent holder needed.
+A holder keeps such a sealed copy, and looks up the first call of each job every 5 s. An import writes no log entry, so nothing else would tell it. The recovery's pin includes the gap, and [lasts as long as those copies](bugs/ST1043-imported-outcomes-deleted-at-once.md). No tracker knows them, so their holders are [not safe to stop](bugs/OP1041-drain-ignores-copies-that-await-import.md).
 
 ## Numbers after a missed recovery
 
@@ -72,6 +72,8 @@ A holder keeps such a sealed copy, and looks up the first call of each job every
 |---|---|
 | Only a minimum from the clock | The first recovery puts the numbers up to four months ahead of it. A second and a third then chose the same step ([OP150](bugs/OP150-second-recovery-reuses-step-numbers.md)) |
 | One partition for the clock, and one for each member | Built first, since one missed recovery then still gives higher numbers. But two members that recover in the same second both follow the clock ([OP584](bugs/OP584-simultaneous-recoveries-share-numbers.md)) |
-| **Only a partition for each member, in the clock's block** | Chosen. Disjoint, but a later recovery within 22.6 days is lower about half of the time, which stops the nodes until it is repeated |
+| Only a partition for each member, in the clock's block | Disjoint for different members. But a branch that is ahead of the clock starts where another disk of its member will start 22.6 days later |
+| No gap while the clock is ahead of the log | It keeps all branches behind the clock, but a host that boots with the time of its last shutdown could then repeat the lost steps |
+| **Partitions of the members in turn, each with room for 95 years of the clock** | Chosen. At 32,000 numbers a second, twice what the gap assumes, 2^53 has 90 partitions. A later recovery from another member can be lower, which stops the nodes until it is repeated |
 
 Positions keep the plain rule. Epochs did too, since a node that has seen another epoch with the same number stops. But it then stopped after every further recovery, so each member now adds an offset ([OP588](bugs/OP588-repeated-recovery-never-admits-machines.md)).

@@ -26,10 +26,11 @@ Such data is now skipped, since the quorum that removed the member has its outco
 Until the import, `get_outcome` raised `ResultExpired` for those steps, and a holder that started in that time dropped a copy whose step number it had not synced. Both took a missing outcome for an expired one.
 Now the first raises `ResultUnreachable`, and the holder keeps the copy; see [the design](../etcd-recovery.md#until-the-import).
 
+A client that had stayed connected got `ResultExpired` or `RankLost` for its open steps, although the old members may have committed them. It now gets `ResultUnreachable` too, and `get_outcome` resolves the ticket after the import.
+
 ## What remains
 
-Placements, drains and `configure` changes of the old branch are not merged, since the recovered one may have changed the same. Nor is the data of a host that a spare has replaced.
-A client that has stayed connected through the recovery still gets `ResultExpired` for its own open steps.
+Placements, drains and `configure` changes of the old branch are not merged, since the recovered one may have changed the same. Nor is the data of a host that a spare has replaced. Both belong to [U1](U1-recovery-lacks-missed-entries.md).
 
 ## Cost
 
@@ -39,4 +40,4 @@ A copy of the old data, and a start of etcd on it, once for each old member. One
 
 `test_outcomes_of_old_members_are_copied_before_their_data_may_be_deleted` in `tests/etcd/test_recovery_branches.py`. The earlier expected failure deleted both disks itself, so it showed [U1](U1-recovery-lacks-missed-entries.md), and moved there.
 
-`test_outcome_of_the_old_members_is_unreachable_until_its_import` there, and `RepairTest.SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported`, cover the time before the import.
+`test_outcome_of_the_old_members_is_unreachable_until_its_import` there, and `RepairTest.SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported`, cover the time before the import. `test_open_step_is_unreachable_and_its_copies_stay_until_a_release` covers the connected client.

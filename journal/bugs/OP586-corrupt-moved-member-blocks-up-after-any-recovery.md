@@ -14,9 +14,9 @@ In a cluster that was ever recovered, the import ran the data of every removed m
 
 ## Fix
 
-`move-etcd` first stores the member's id in etcd, and `recover` deletes all such ids. The import skips data whose write-ahead log has a stored id.
+`move-etcd` first stores the member's id in etcd, and `recover` deletes the ids that are still voters in its log. The import skips data whose write-ahead log has a stored id.
 If the log's header is corrupt too, the stored member index and host identify the data, since a host has one directory for a member.
-After a recovery that follows the move, corrupt data must still be moved away by hand: the survivor may have seen only the start of the move, so the member may have voted in an old quorum.
+The first fix deleted all ids, since the survivor may have seen only the start of a move, and the member may then have voted in an old quorum. But the survivor's log says which removals it has committed.
 
 ## Cost
 

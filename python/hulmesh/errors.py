@@ -107,7 +107,7 @@ class ResultLost(Error):
 
 
 class ResultUnreachable(ResultLost):
-    """No live machine has a copy of the results, but an absent one may."""
+    """An absent machine may have the results, or `hulmesh recover` has missed the outcome."""
 
 
 class Unavailable(Error):

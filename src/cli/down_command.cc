@@ -6,6 +6,8 @@
 #include "cli/command_registry.h"
 #include "io/retry.h"
 #include "operations/cluster/cluster_guard.h"
+#include "operations/cluster/etcd_recovery.h"
+#include "operations/cluster/process.h"
 #include "operations/monitor/stop_effects.h"
 
 namespace hulmesh {
@@ -56,6 +58,12 @@ void PrepareStop(const StateDirectory& state_directory, const DownArguments& arg
   if (leader ||
       (requires_safety && (snapshot.has_running_etcd_member || arguments.removes_files))) {
     RequireEtcdQuorumWithout(state_directory, snapshot.etcd_members, members);
+  }
+  if (requires_safety && arguments.removes_files) {
+    for (int member = 0; member < kEtcdMemberCount; ++member) {
+      if (!FindProcess(state_directory.GetEtcdPidPath(member)))
+        ImportOutcomesOfOldMember(state_directory, member);
+    }
   }
   if (leader) fmt::print("etcd member {} has taken over as the leader\n", *leader);
 }

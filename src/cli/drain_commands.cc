@@ -214,9 +214,14 @@ class Drainer {
     Require<Error>(AreConnected(remaining),
                    "the other members are connected only through machines {}",
                    (status_.drained | machines_).ToString());
-    Require<Error>(!host_index_ || !HoldsEtcdQuorum(snapshot_, *host_index_),
+    if (!host_index_) return;
+    Require<Error>(!WouldLoseEtcdQuorum(snapshot_, *host_index_),
                    "etcd would lose its quorum without --host {}", options_.host.value_or(""));
-    if (host_index_) RequireEtcdQuorumWithoutDrainedHosts(*host_index_);
+    RequireEtcdQuorumWithoutDrainedHosts(*host_index_);
+  }
+
+  [[nodiscard]] bool WouldLoseEtcdQuorum(const Snapshot& snapshot, int host_index) const {
+    return HoldsEtcdQuorum(snapshot, host_index) && MayHaveEtcdVoter(state_directory_, host_index);
   }
 
   // An earlier drain has called its host safe to stop, so that host's members do not remain either.
@@ -231,7 +236,7 @@ class Drainer {
       health.error = "its host is drained";
       names.insert(snapshot_.deployment.GetHostName(host));
     }
-    Require<Error>(!HoldsEtcdQuorum(remaining, host_index),
+    Require<Error>(!WouldLoseEtcdQuorum(remaining, host_index),
                    "etcd would lose its quorum without --host {} and the drained host {}; undrain "
                    "that one, or see `hulmesh move-etcd`",
                    options_.host.value_or(""), fmt::join(names, ", "));
@@ -289,6 +294,8 @@ class Drainer {
                    "one; start them first, or see `hulmesh results`",
                    lost_count, dead_machines.ToString());
     const MachineSet holders = machines_ & status_.sole_holders.value();
+    if (const auto risk = DescribeUncountedRisk(snapshot_.config, status_, machines_))
+      throw Error(*risk);
     Require<Error>(holders.IsEmpty(),
                    "the absent machines {} may have the last copy of unclaimed results; start "
                    "them first, or keep their data for the time of --retain-unclaimed",

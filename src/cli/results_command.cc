@@ -72,6 +72,8 @@ void ReleaseSteps(internal::ClusterRequests& requests, const ResultsOptions& opt
     Require(step < UINT64_MAX, "--step={} is not decided", step);
     steps.Insert(step);
   }
+  const std::optional<ClusterStatus> status =
+      options.selects_all ? std::optional(requests.GetStatus(MakeLimits(options))) : std::nullopt;
   if (options.selects_all || options.selects_unclaimed) {
     for (const StoredStep& step : ListSteps(requests, options)) steps.Insert(step.step);
   }
@@ -83,6 +85,9 @@ void ReleaseSteps(internal::ClusterRequests& requests, const ResultsOptions& opt
     requests.Release(begin, MakeLimits(options), end - begin);
     step_count += end - begin;
   }
+  // The list omits the steps whose outcomes a recovery has missed.
+  if (status && status->skipped_step_count > 0)
+    requests.Release(0, MakeLimits(options), status->decided_step_count);
   fmt::print("Released {} {}.\n", step_count, step_count == 1 ? "step" : "steps");
 }
 

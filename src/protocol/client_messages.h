@@ -506,12 +506,13 @@ struct FetchRow {
 
 enum class FetchStatus : std::uint8_t {
   kOk,
-  kUndecided,    // The step has no outcome yet.
-  kStepFailed,   // The step has no results.
-  kRankMissing,  // The outcome does not include the rank.
-  kExpired,      // Past the retention period, or released.
-  kLost,         // No machine has a copy.
-  kUnreachable,  // No member has a copy, but one of `absent_machines` may.
+  kUndecided,      // The step has no outcome yet.
+  kStepFailed,     // The step has no results.
+  kRankMissing,    // The outcome does not include the rank.
+  kExpired,        // Past the retention period, or released.
+  kLost,           // No machine has a copy.
+  kUnreachable,    // No member has a copy, but one of `absent_machines` may.
+  kOutcomeMissed,  // By a recovery of the log. Sealed copies may wait for its import.
 };
 
 struct FetchReply {

@@ -207,8 +207,9 @@ struct ClusterStatus {
   std::vector<HostGroup> model_groups;
   std::uint64_t skipped_step_count =
       0;  // The part of `decided_step_count` that recoveries skipped.
-  // The absent machines that may have the last copy of a result that `result_counts` omits. Has no
-  // value until the log has recorded the end of the repair.
+  // The machines that may have the last copy of a result that `result_counts` omits: absent ones,
+  // and members whose copies wait for an outcome that a recovery has missed. Has no value until the
+  // log has recorded the end of the repair.
   std::optional<MachineSet> sole_holders;
   std::optional<PlacementWait> placement_wait;
   NonDurableSteps non_durable_steps;

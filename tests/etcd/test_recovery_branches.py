@@ -102,16 +102,25 @@ def test_last_outcome_of_the_only_returning_member_is_copied(create_hosts, tmp_p
 
 
 @pytest.mark.parametrize(
-    "uses_backup",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="ST581"))],
+    "source",
+    [
+        "latest_data",
+        "replaced_member",
+        pytest.param("backup", marks=pytest.mark.xfail(strict=False, reason="ST581")),
+    ],
 )
-def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path, uses_backup):
+def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp_path, source):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")
     statuses = [hosts.post_to_etcd(member, "maintenance/status", {}) for member in range(3)]
     member_ids = [status["header"]["member_id"] for status in statuses]
     leader = member_ids.index(statuses[0]["leader"])
     leader_name, follower_names = "abc"[leader], "abc".replace("abc"[leader], "")
+    data_path = next(tmp_path.glob(f"{follower_names[0]}/etcd/*/data"))
+    if source == "replaced_member":
+        hosts.run(follower_names[0], "down")
+        data_path.rename(tmp_path / "backup")
+        hosts.run(follower_names[0], "up")
     with hulmesh.connect(tmp_path / "d", [0]) as client:
         first_step = client.submit(make_batches(client, 1))
         first_step.result()
@@ -121,13 +130,12 @@ def test_uncommitted_outcome_of_a_deposed_leader_is_not_copied(create_hosts, tmp
         time.sleep(0.5)  # The leader appends the outcome, and has no quorum for it.
         client.close(wait=False)
     hosts.stop_all()
-    data_path = next(tmp_path.glob(f"{follower_names[0]}/etcd/*/data"))
-    if uses_backup:
+    if source == "backup":
         shutil.copytree(data_path, tmp_path / "backup")
     # A healthy member has committed an entry of a later term.
     run_in_parallel(lambda name: start_recovered_member(hosts, name), follower_names)
     hosts.stop_all()
-    if uses_backup:
+    if source != "latest_data":
         shutil.rmtree(data_path)
         (tmp_path / "backup").rename(data_path)
     hosts.run(follower_names[0], "recover", "--accept-loss")
@@ -156,7 +164,10 @@ def test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it
     assert_outcomes_are_known(hosts, steps)
 
 
-def test_outcome_of_the_old_members_is_unreachable_until_its_import(create_hosts, tmp_path):  # OP11
+@pytest.mark.parametrize("removes_host", [False, True])  # OP11 and OP1046
+def test_outcome_of_the_old_members_is_unreachable_until_its_import(
+    create_hosts, tmp_path, removes_host
+):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")
     hosts.stop_all()
@@ -171,31 +182,47 @@ def test_outcome_of_the_old_members_is_unreachable_until_its_import(create_hosts
     with hulmesh.connect(tmp_path / "d") as client:
         with pytest.raises(hulmesh.ResultUnreachable, match="run `hulmesh up` on their hosts"):
             client.get_outcome(step.ticket)
-        for name in "bc":
-            hosts.assert_refused(name, "Delete ", "up")
+        if removes_host:
+            shutil.rmtree(tmp_path / "b/etcd/1/data")
+            hosts.run("b", "up")
+            hosts.run("c", "down", "--if-safe", "--remove")
+        else:
+            for name in "bc":
+                hosts.assert_refused(name, "Delete ", "up")
         assert client.get_outcome(step.ticket).step == number
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="ST884", run=False)
-def test_result_of_a_missed_step_is_not_called_lost_before_the_import(create_hosts, tmp_path):
-    hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
-    run_in_parallel(hosts.start, "abcde")
-    process_ids = [int(path.read_text().split()[0]) for path in tmp_path.glob("*/machines/*/pid")]
+def test_open_step_is_unreachable_and_its_copies_stay_until_a_release(create_hosts, tmp_path):
+    """OP11, ST884 and OP1041. The step's results are stored, but etcd records no outcome."""
+    options = {"a": "etcd", "b": "etcd", "c": "etcd", "d": "z=0", "e": "z=1", "f": "z=2"}
+    hosts = create_hosts("--replicas=3", "--copies=3", **options)
+    run_in_parallel(hosts.start, options)
     with hulmesh.connect(tmp_path / "d", [0]) as client:
         batches = make_batches(client, 3)
-        client.exchange(batches)
-        hosts.run("a", "down")
-        step = client.exchange(batches).step
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGKILL)
-        client.close(wait=False)
+        last_step = client.exchange(batches).step
+        run_in_parallel(lambda name: hosts.run(name, "down"), "abc")
+        step = client.submit(make_batches(client, 3, seed=1), timeout=300)
+        step.get_outputs()
+        hosts.run("a", "recover", "--accept-loss")
+        hosts.run("a", "up")
+        with pytest.raises(hulmesh.ResultUnreachable, match="run `hulmesh up` on their hosts"):
+            step.result()
+    with hulmesh.connect(tmp_path / "d") as client, pytest.raises(hulmesh.ResultUnreachable):
+        client.fetch(last_step + 1, 0)
+    hosts.assert_refused("d", "`hulmesh recover` has missed", "down", "--if-safe")
+    hosts.run("d", "results", "release", "--all")
+    wait_until(lambda: "has missed" not in hosts.run("d", "down", "--if-safe", check=False).stderr)
+
+
+def test_dead_host_whose_members_a_recovery_has_removed_can_be_drained(create_hosts):  # OP1042
+    hosts = create_hosts("--torus=2x1x2", "--replicas=2", "--min-replicas=2", a="z=0", b="z=1")
+    hosts.start_all()
     hosts.stop_all()
-    hosts.run("a", "recover", "--accept-loss")
-    start_recovered_member(hosts, "a")
-    run_in_parallel(lambda name: hosts.run(name, "up"), "de")
-    with hulmesh.connect(tmp_path / "d") as client, pytest.raises(hulmesh.ResultLost) as error:
-        client.fetch(step, 0)
-    assert isinstance(error.value, hulmesh.ResultUnreachable)
+    hosts.run("b", "recover", "--accept-loss")
+    hosts.run("b", "up")
+    hosts.run("b", "results", "release", "--all")  # Host a may have the last copy of a missed step.
+    hosts.run("b", "drain", "--host=a")
+    hosts.run_step("b")
 
 
 def test_third_recovery_reuses_no_step_number(create_hosts, tmp_path):
@@ -255,6 +282,12 @@ def test_member_that_moves_after_a_recovery_leaves_no_data(
         with open(path, "r+b") as file:
             file.write(bytes(8192))
     hosts.run("a", "move-etcd", "--member=2")
+    if has_corrupt_header:  # A further recovery must not forget the move.
+        hosts.stop_all()
+        shutil.rmtree(tmp_path / "d/etcd/0/data")
+        shutil.rmtree(tmp_path / "d/etcd/1/data")
+        hosts.run("a", "recover", "--accept-loss")
+        run_in_parallel(lambda name: hosts.run(name, "up"), "abd")
     hosts.run("c", "up")
     assert not (tmp_path / "c/etcd/2").exists()
 

@@ -39,6 +39,8 @@ constexpr Timeout kFetchRetryPeriod{0.5};
           fmt::format("no live machine has the results of rank {} in step {}; the absent machines "
                       "{} may have them",
                       rank, step, reply.absent_machines.ToString()));
+    case FetchStatus::kOutcomeMissed:
+      throw MakeMissedOutcomeError(fmt::format("step {}", step));
     default:
       throw CorruptData(fmt::format("unexpected fetch status={}", static_cast<int>(reply.status)));
   }
@@ -212,12 +214,7 @@ std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, const S
   Timeout idle_timeout = kNodeTimeout;  // An old outcome takes several reads from etcd.
   const auto handle_message = [&](const ClientMessageView& message) {
     if (message.type == ClientMessageType::kOutcomeExpired) {
-      Require<ResultUnreachable>(
-          !Decode<OutcomeExpired>(message.body).is_unreachable,
-          "call {} of job {} may have an outcome that `hulmesh recover` has missed. If the other "
-          "etcd members have their data, run `hulmesh up` on their hosts, and ask again; "
-          "otherwise it is lost",
-          call.index, call.job);
+      if (Decode<OutcomeExpired>(message.body).is_unreachable) throw MakeMissedOutcomeError(call);
       throw MakeExpiredError(call);
     }
     if (message.type == ClientMessageType::kCallAbandoned) return true;

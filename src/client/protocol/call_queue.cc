@@ -45,6 +45,17 @@ ResultExpired MakeExpiredError(const CallId& call) {
                                    call.index, call.job));
 }
 
+ResultUnreachable MakeMissedOutcomeError(std::string_view subject) {
+  return ResultUnreachable(fmt::format(
+      "{} may have an outcome that `hulmesh recover` has missed. If the other etcd members have "
+      "their data, run `hulmesh up` on their hosts, and ask again; otherwise it is lost",
+      subject));
+}
+
+ResultUnreachable MakeMissedOutcomeError(const CallId& call) {
+  return MakeMissedOutcomeError(fmt::format("call {} of job {}", call.index, call.job));
+}
+
 void CallQueue::AddCall(const CallPointer& call, Time now) {
   call->serial = ++serial_;
   errors_.BeginCall(*call);
@@ -144,8 +155,10 @@ Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time no
   const auto is_included = [&](MachineId rank) { return call->outcome->ranks.Contains(rank); };
   const bool is_committed = call->outcome && call->outcome->IsCommitted();
   const bool has_result = is_committed && std::ranges::any_of(options_.ranks, is_included);
-  if (!has_result &&
-      (call->is_stale_ || (!call->outcome && (!call->is_sent_ || call->is_abandoned_)))) {
+  if (!call->outcome && call->is_sent_ && call->is_outcome_missed_) {
+    CompleteCall(call, std::make_exception_ptr(MakeMissedOutcomeError(call->id.value())));
+  } else if (!has_result &&
+             (call->is_stale_ || (!call->outcome && (!call->is_sent_ || call->is_abandoned_)))) {
     CompleteCall(call, std::make_exception_ptr(RankLost(fmt::format(
                            "ranks {} have no result for {}: their job went on without this client",
                            MachineSet(options_.ranks).ToString(), DescribeCall(*call)))));

@@ -15,6 +15,9 @@ namespace hulmesh {
 [[nodiscard]] FailureKind ConvertFailureCode(FailureCode code);
 [[nodiscard]] StepFailed MakeStepFailed(const Failure& failure, StepId step);
 [[nodiscard]] ResultExpired MakeExpiredError(const CallId& call);
+// `subject` names a call or a step whose outcome a recovery of the log may have missed.
+[[nodiscard]] ResultUnreachable MakeMissedOutcomeError(std::string_view subject);
+[[nodiscard]] ResultUnreachable MakeMissedOutcomeError(const CallId& call);
 
 // Holds the calls of a client in their order, and takes each one from what its nodes have sent to
 // its outputs, and then to its acknowledgement or its exception.

@@ -143,6 +143,7 @@ class ClientCall {
   bool is_sent_ = false;                // To at least one node.
   bool is_decided_ = false;             // It has an outcome, or never gets one.
   bool is_abandoned_ = false;           // Its job has ended without it.
+  bool is_outcome_missed_ = false;      // As OutcomeExpired::is_unreachable.
   bool is_outcome_unknown_ = false;     // `error` is an OutcomeUnknown.
   bool has_node_timeout_ = false;       // It is discarded, and its nodes have been sent a Combine.
   bool is_stale_ = false;               // The client has had to join again since it made the call.

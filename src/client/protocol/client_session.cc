@@ -401,13 +401,16 @@ void ClientSession::HandleMessage(std::size_t connection, const ClientMessageVie
       has_input_ |= (*call)->counts_.sent == 0 || (*call)->own_failure_;
       return;
     }
-    case ClientMessageType::kOutcomeExpired:
-      if (const auto* call = calls_.FindCall(Decode<OutcomeExpired>(message.body).call)) {
+    case ClientMessageType::kOutcomeExpired: {
+      const auto notice = Decode<OutcomeExpired>(message.body);
+      if (const auto* call = calls_.FindCall(notice.call)) {
         (*call)->is_decided_ = true;
+        (*call)->is_outcome_missed_ = notice.is_unreachable;
         // The caller cannot learn whether its peers have restarted.
         if (!(*call)->outcome && !(*call)->is_stale_) numbering_.SetNeedsJoin(true);
       }
       break;
+    }
     case ClientMessageType::kCallAbandoned:
       if (const auto* call = calls_.FindCall(Decode<CallAbandoned>(message.body).call)) {
         (*call)->is_decided_ = (*call)->is_abandoned_ = true;

@@ -100,9 +100,15 @@ struct EntryApplier {
   }
   void operator()(const CommitDelayed& /*entry*/) const {}
   void operator()(const RetentionAdvanced& entry) const {
+    const ResultRetention& results = registry.results;
+    const auto& skipped_ranges = results.skipped_steps.GetRanges();
+    const StepId skipped_end = skipped_ranges.empty() ? 0 : skipped_ranges.back().end;
+    // Skipped steps stay as long as their results, and as the first outcome after the recovery.
+    const bool keeps_skipped_steps =
+        entry.expired_step_count <= skipped_end || results.MayRetainSkippedStep();
     registry.retention.ApplyEntry(
         entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds},
-        registry.members);
+        registry.members, keeps_skipped_steps ? skipped_end : 0);
   }
   void operator()(const MemberOutcomesPinned& entry) const { registry.retention.ApplyEntry(entry); }
   void operator()(const FormatUpgraded& entry) const {

@@ -109,6 +109,24 @@ TEST_F(RegistryTest, EvictionPinsOutcomesUntilTheMachineHasReturnedAndSynced) {
   EXPECT_TRUE(registry_.retention.GetPinnedSteps().IsEmpty());
 }
 
+TEST_F(RegistryTest, SkippedStepsStayPinnedUntilTheirResultsAndALaterOutcomeExpire) {  // ST1043
+  registry_.results.SkipSteps({0, 100}, 3);
+  registry_.retention.PinOutcomes(registry_.members, 100);
+  registry_.decided_step_count = 200;
+  const auto is_pinned = [&](bool is_released, StepId expired_step_count) {
+    Registry registry = registry_;
+    ResultRetentionUpdated release;
+    if (is_released) release.released_steps.InsertRange({0, 100});
+    registry.ApplyEntry(release);
+    for (int count = 0; count < 3; ++count)
+      registry.ApplyEntry(RetentionAdvanced{expired_step_count});
+    return registry.retention.GetPinnedSteps().Contains(99);
+  };
+  EXPECT_TRUE(is_pinned(/*is_released=*/false, 200));
+  EXPECT_TRUE(is_pinned(/*is_released=*/true, 100));
+  EXPECT_FALSE(is_pinned(/*is_released=*/true, 200));
+}
+
 TEST_F(RegistryTest, RestartEndsACompleteRepairButAnEpochWithTheSameProcessesDoesNot) {
   EXPECT_FALSE(registry_.repairs.IsRepairComplete());
   registry_.ApplyEntry(RepairCompleted{});

@@ -8,7 +8,9 @@ namespace hulmesh {
 
 // An entry of the decision log: no result that has a copy on a member needs a further one.
 struct RepairCompleted {
-  MachineSet sole_holders;  // The absent machines that may have the last copy of some result.
+  // The absent machines that may have the last copy of some result, and the members with copies
+  // that no repair can move, since a recovery has missed their outcomes.
+  MachineSet sole_holders;
   HULMESH_FIELDS(sole_holders)
 };
 

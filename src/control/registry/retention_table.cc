@@ -29,11 +29,12 @@ void RetentionTable::ApplyEntry(const MemberOutcomesPinned& entry) {
 }
 
 void RetentionTable::ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
-                                const MachineSet& members) {
+                                const MachineSet& members, StepId awaited_end_step) {
   durable_step_count_ = markers_.back().decided_step_count;
   expired_step_count_ = entry.expired_step_count;
   for (OutcomePin& pin : pins_) {
-    if (pin.end_step <= durable_step_count_) pin.machines = pin.machines - members;
+    if (pin.begin_step >= awaited_end_step && pin.end_step <= durable_step_count_)
+      pin.machines = pin.machines - members;
   }
   std::erase_if(pins_, [](const OutcomePin& pin) { return pin.machines.IsEmpty(); });
   std::erase_if(markers_, [&](const RetentionMarker& other) {

@@ -46,8 +46,10 @@ class RetentionTable {
   [[nodiscard]] RangeSet GetRetainedSteps(std::uint64_t decided_step_count) const;
   [[nodiscard]] std::uint64_t GetExpiredStepCount() const { return expired_step_count_; }
 
+  // Keeps the pins that begin before `awaited_end_step`, below which outcomes may still be
+  // imported.
   void ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
-                  const MachineSet& members);
+                  const MachineSet& members, StepId awaited_end_step = 0);
   void PinOutcomes(const MachineSet& evicted_machines, std::uint64_t decided_step_count);
   void ApplyEntry(const MemberOutcomesPinned& entry);
 

@@ -12,8 +12,10 @@
 #include "base/check.h"
 #include "io/retry.h"
 #include "operations/deployment/deployment.h"
+#include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_gateway.h"
 #include "operations/etcd/etcd_integrity.h"
+#include "operations/etcd/etcd_membership.h"
 
 namespace hulmesh {
 namespace {
@@ -154,6 +156,22 @@ bool CompletesQuorumWrite(const StateDirectory& state_directory, const Deploymen
     return false;
   }
   return true;
+}
+
+bool MayHaveEtcdVoter(const StateDirectory& state_directory, int host_index) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  const std::vector<int> members = deployment.GetEtcdMembers(host_index);
+  if (members.empty()) return false;
+  try {
+    EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+    // Afterwards, the list of the member that has answered is current.
+    std::ignore = ReadDeploymentVersion(gateway);
+    const std::vector<EtcdMemberEntry> entries = ListEtcdMembers(gateway, deployment);
+    return std::ranges::any_of(
+        members, [&](int member) { return FindEtcdMember(entries, member).has_value(); });
+  } catch (const IoError&) {
+    return true;
+  }
 }
 
 std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,

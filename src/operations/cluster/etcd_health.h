@@ -26,6 +26,10 @@ struct EtcdMemberHealth {
 [[nodiscard]] bool CompletesQuorumWrite(const StateDirectory& state_directory,
                                         const Deployment& deployment, int member);
 
+// Returns false if the host has no member, or etcd answers and lists none of them, as after a
+// recovery. The process must ignore SIGPIPE.
+[[nodiscard]] bool MayHaveEtcdVoter(const StateDirectory& state_directory, int host_index);
+
 // Asks `members` in parallel, for what needs neither a disk nor a quorum. One that is paused or
 // unreachable takes 2 to 4 s.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,

@@ -35,14 +35,21 @@ namespace fs = std::filesystem;
 constexpr const char* kImportedFileName = "is_imported";
 constexpr Duration kImportRequestTimeout = std::chrono::seconds(15);
 
-// Marks a member that has belonged to etcd since the latest recovery. `member_id` is decimal.
+// Marks a member that has voted in no quorum which a recovery has omitted. `member_id` is decimal.
 std::string MakeCurrentMemberKey(std::string_view member_id) {
   return fmt::format("current_member/{}", member_id);
 }
 
-// Has the term of the last entry of the member from which a log with `registry` was recovered.
-std::string MakeRecoveredTermKey(const Registry& registry) {
-  return fmt::format("recovered_term/{}", registry.recovery_position);
+// The member from which a log was recovered.
+struct RecoveredMemberRecord {
+  std::string member_id;
+  std::uint64_t last_term = 0;  // Of its last entry.
+  HULMESH_FIELDS(member_id, last_term)
+};
+
+// Returns the key of the RecoveredMemberRecord for a log with `registry`.
+std::string MakeRecoveredMemberKey(const Registry& registry) {
+  return fmt::format("recovered_member/{}", registry.recovery_position);
 }
 
 struct CurrentMemberRecord {
@@ -202,6 +209,16 @@ bool ReadIsolatedCopy(const StateDirectory& state_directory, const ClusterConfig
       });
 }
 
+// Returns the ids of the other voters in the member's log. Requires a running isolated copy, whose
+// log ends with their removals.
+std::set<std::string> ListOtherVoterIds(const StateDirectory& state_directory, int member) {
+  const StateDirectory scratch(GetScratchPath(state_directory, member));
+  std::set<std::string> member_ids = ListRemovedMemberIds(GetEtcdWalPath(scratch, member));
+  for (const std::string& id : ListRemovedMemberIds(GetEtcdWalPath(state_directory, member)))
+    member_ids.erase(id);
+  return member_ids;
+}
+
 // Returns the latest outcomes of the member's whole log, or none if it ends at its commit index.
 std::vector<Outcome> ReadLastOutcomes(const StateDirectory& state_directory,
                                       const ClusterConfig& config, int member,
@@ -227,8 +244,30 @@ std::uint64_t ImportTail(const StateDirectory& state_directory, int member,
                            current);
 }
 
-EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& etcd, int member,
-                              std::uint64_t last_term) {
+// Returns the keys of the CurrentMemberRecords that a recovery from `member` ends: those of members
+// whose move is unfinished in its log, and those that a later member on the same host would match.
+std::vector<KeyRange> ListOutdatedMemberKeys(const StateDirectory& state_directory, int member,
+                                             BlockingEtcdClient& etcd) {
+  std::vector<KeyRange> keys;
+  for (const std::string& id : ListOtherVoterIds(state_directory, member))
+    keys.push_back({MakeCurrentMemberKey(id)});
+  keys.push_back(
+      {MakeCurrentMemberKey(ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id)});
+  const Deployment deployment = LoadDeployment(state_directory);
+  for (const KeyValue& entry : etcd.RunRequest({.reads = {MakeCurrentMemberRange()}}).values) {
+    const auto record = Decode<CurrentMemberRecord>(entry.value);
+    if (deployment.etcd_host_indexes.at(record.member) == record.host_index)
+      keys.push_back({entry.key});
+  }
+  return keys;
+}
+
+EtcdRecoveryResult RewriteLog(const StateDirectory& state_directory, const ClusterConfig& config,
+                              BlockingEtcdClient& etcd, int member) {
+  const fs::path log_path = GetEtcdWalPath(state_directory, member);
+  const RecoveredMemberRecord record{ReadEtcdLogHeader(log_path).member_id,
+                                     ReadEtcdLogTail(log_path).last_term};
+  const std::vector<KeyRange> outdated_keys = ListOutdatedMemberKeys(state_directory, member, etcd);
   const HistoryReader reader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   const LogRecovery recovery =
       PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
@@ -237,8 +276,8 @@ EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingEtcdClient& e
   etcd.RunRequest(
       {.puts = {{kRecoveredSettingsKey, Encode(true)},
                 {kRecoveredDeploymentKey, Encode(true)},
-                {MakeRecoveredTermKey(reader.GetReplica().GetRegistry()), Encode(last_term)}},
-       .deletions = {MakeCurrentMemberRange()}});
+                {MakeRecoveredMemberKey(reader.GetReplica().GetRegistry()), Encode(record)}},
+       .deletions = outdated_keys});
   const HistoryReader check(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
   Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
                  "etcd has not stored the recovered log; nothing was changed");
@@ -266,14 +305,17 @@ void WriteUntilSnapshot(const fs::path& data_path, BlockingEtcdClient& etcd) {
   }
 }
 
-// Returns whether no entry that was committed can differ from `tail`, of a log with `registry`.
-// Only a later term could have replaced one, with the two other members as its quorum. The
-// recovered one of them would then have an entry of that term.
-bool IsTailUncontradicted(const EtcdLogTail& tail, const Registry& registry,
-                          const HistoryReader& current) {
-  const EtcdResponse response = current.RunRequest({.reads = {{MakeRecoveredTermKey(registry)}}});
-  return !response.values.empty() &&
-         Decode<std::uint64_t>(response.values[0].value) <= tail.last_term;
+// Returns whether no entry that was committed can differ from the tail of the member's log, which
+// has `registry`. Only a later term could have replaced one, with the two other voters as its
+// quorum. If the recovered member is one of those, it would then have an entry of that term.
+// Requires a running isolated copy.
+bool IsTailUncontradicted(const StateDirectory& state_directory, int member,
+                          const Registry& registry, const HistoryReader& current) {
+  const EtcdResponse response = current.RunRequest({.reads = {{MakeRecoveredMemberKey(registry)}}});
+  if (response.values.empty()) return false;
+  const auto record = Decode<RecoveredMemberRecord>(response.values[0].value);
+  return record.last_term <= ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).last_term &&
+         ListOtherVoterIds(state_directory, member).contains(record.member_id);
 }
 
 // Imports the outcomes up to the stored commit index, and then those of the log's tail. Returns
@@ -294,8 +336,7 @@ std::uint64_t ImportFromCopies(const StateDirectory& state_directory, const Clus
                          imported_count = ImportSkippedOutcomes({}, old, current);
                          head = old.GetHead();
                          is_uncontradicted = IsTailUncontradicted(
-                             ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)),
-                             old.GetReplica().GetRegistry(), current);
+                             state_directory, member, old.GetReplica().GetRegistry(), current);
                        });
   if (has_run && head.cluster_id == current.GetHead().cluster_id) {
     imported_count +=
@@ -332,8 +373,7 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
                     error.what()));
   }
   const auto rewrite_copy = [&](BlockingEtcdClient& etcd) {
-    result = RewriteLog(config, etcd, member,
-                        ReadEtcdLogTail(GetEtcdWalPath(state_directory, member)).last_term);
+    result = RewriteLog(state_directory, config, etcd, member);
     ImportTail(state_directory, member, last_outcomes, result.known_step_count,
                /*is_uncontradicted=*/false,
                HistoryReader(config, {}, std::bind_front(&BlockingEtcdClient::RunRequest, &etcd)));

@@ -21,8 +21,8 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory,
                                const std::filesystem::path& executable = "/proc/self/exe");
 
 // Precedes a move of `member` to this host, while both others are healthy. Records in etcd that the
-// member belongs to it since the latest recovery, so ImportOutcomesOfOldMember need not read its
-// data, which may be corrupt. Throws Error. The process must ignore SIGPIPE.
+// member has voted in no quorum that a recovery has omitted, so ImportOutcomesOfOldMember need not
+// read its data, which may be corrupt. Throws Error. The process must ignore SIGPIPE.
 void RecordCurrentEtcdMember(const StateDirectory& state_directory, int member);
 
 // Precedes each deletion of the data of a stopped member that etcd has removed, and each advice to

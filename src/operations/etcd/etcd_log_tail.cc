@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <map>
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 #include <set>
@@ -18,7 +19,10 @@ namespace fs = std::filesystem;
 // From wal.go, record.proto and raft.proto of etcd.
 enum RecordType : std::uint8_t { kEntry = 2, kHardState = 3, kChecksum = 4, kSnapshot = 5 };
 enum RecordField : std::uint8_t { kRecordType = 1, kRecordChecksum = 2, kRecordData = 3 };
-enum EntryField : std::uint8_t { kEntryTerm = 2, kEntryIndex = 3 };
+enum EntryField : std::uint8_t { kEntryType = 1, kEntryTerm = 2, kEntryIndex = 3, kEntryData = 4 };
+enum ConfChangeField : std::uint8_t { kConfChangeType = 2, kConfChangeNodeId = 3 };
+constexpr std::uint64_t kConfChangeEntry = 1;
+constexpr std::uint64_t kRemoveNodeChange = 1;
 enum HardStateField : std::uint8_t { kHardStateTerm = 1, kHardStateCommit = 3 };
 enum SnapshotField : std::uint8_t { kSnapshotIndex = 1, kSnapshotTerm = 2 };
 
@@ -29,6 +33,7 @@ constexpr std::uint64_t kPaddingFlag = 0x80;
 
 struct LogScan {
   EtcdLogTail tail;
+  std::map<std::uint64_t, std::uint64_t> removed_member_ids;  // By the index of the entry.
   std::uint64_t hard_state_term = 0;
   std::uint32_t checksum = 0;  // CRC-32C of the data of all records so far.
   fs::path last_path;
@@ -56,21 +61,35 @@ std::uint64_t ReadInteger(std::string_view message, protozero::pbf_tag_type fiel
   return reader.next(field, protozero::pbf_wire_type::varint) ? reader.get_uint64() : 0;
 }
 
+std::string_view ReadBytes(std::string_view message, protozero::pbf_tag_type field) {
+  protozero::pbf_reader reader(message.data(), message.size());
+  if (!reader.next(field, protozero::pbf_wire_type::length_delimited)) return {};
+  const protozero::data_view view = reader.get_view();
+  return {view.data(), view.size()};
+}
+
+// An entry replaces all entries from its index on.
+void ApplyEntry(std::string_view entry, LogScan& scan) {
+  const std::uint64_t index = ReadInteger(entry, kEntryIndex);
+  scan.tail = {scan.tail.commit_index, index, ReadInteger(entry, kEntryTerm)};
+  auto& removed_ids = scan.removed_member_ids;
+  removed_ids.erase(removed_ids.lower_bound(index), removed_ids.end());
+  if (ReadInteger(entry, kEntryType) != kConfChangeEntry) return;
+  const std::string_view change = ReadBytes(entry, kEntryData);
+  if (ReadInteger(change, kConfChangeType) == kRemoveNodeChange)
+    removed_ids[index] = ReadInteger(change, kConfChangeNodeId);
+}
+
 // Returns false, and leaves `scan` unchanged, if the record is invalid.
 bool ApplyRecord(std::string_view record, LogScan& scan) {
   try {
     const std::uint64_t type = ReadInteger(record, kRecordType);
     const auto checksum = static_cast<std::uint32_t>(ReadInteger(record, kRecordChecksum));
-    std::string_view data;
-    protozero::pbf_reader reader(record.data(), record.size());
-    if (reader.next(kRecordData, protozero::pbf_wire_type::length_delimited)) {
-      const protozero::data_view view = reader.get_view();
-      data = {view.data(), view.size()};
-    }
+    const std::string_view data = ReadBytes(record, kRecordData);
     if (type != kChecksum && checksum != ExtendChecksum(scan.checksum, data)) return false;
     EtcdLogTail& tail = scan.tail;
-    if (type == kEntry) {  // It replaces all entries from its index on.
-      tail = {tail.commit_index, ReadInteger(data, kEntryIndex), ReadInteger(data, kEntryTerm)};
+    if (type == kEntry) {
+      ApplyEntry(data, scan);
     } else if (type == kHardState) {
       scan.hard_state_term = ReadInteger(data, kHardStateTerm);
       tail.commit_index = ReadInteger(data, kHardStateCommit);
@@ -113,6 +132,13 @@ LogScan ScanLog(const fs::path& directory) {
 }  // namespace
 
 EtcdLogTail ReadEtcdLogTail(const fs::path& directory) { return ScanLog(directory).tail; }
+
+std::set<std::string> ListRemovedMemberIds(const fs::path& directory) {
+  std::set<std::string> member_ids;
+  for (const auto& [index, member_id] : ScanLog(directory).removed_member_ids)
+    member_ids.insert(std::to_string(member_id));
+  return member_ids;
+}
 
 void CommitEtcdLogTail(const fs::path& directory) {
   const LogScan scan = ScanLog(directory);

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
+#include <string>
 
 // The entries of a stopped member's write-ahead log that follow its stored commit index. etcd does
 // not sync that index, so they may be committed. `directory` has the log's files, which etcd must
@@ -17,6 +19,9 @@ struct EtcdLogTail {
 };
 
 [[nodiscard]] EtcdLogTail ReadEtcdLogTail(const std::filesystem::path& directory);
+
+// Returns the decimal ids of the members whose removal the log has, committed or not.
+[[nodiscard]] std::set<std::string> ListRemovedMemberIds(const std::filesystem::path& directory);
 
 // Sets the commit index to the last entry. Only for a temporary copy of the log.
 void CommitEtcdLogTail(const std::filesystem::path& directory);

@@ -8,6 +8,7 @@
 #include "dataplane/transport/path_tree.h"
 #include "operations/monitor/diagnosis.h"
 #include "operations/monitor/problems.h"
+#include "storage/replication/holder_policy.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -92,6 +93,7 @@ bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
                      const MachineSet& local_machines, const MachineSet& remaining,
                      bool deletes_data) {
   if (!status.result_counts) return true;
+  if (status.skipped_step_count > 0 && !status.sole_holders) return true;
   const ResultCounts& counts = *status.result_counts;
   // No count has the older unclaimed results whose only copy is on a dead machine's disk.
   if (deletes_data && !local_machines.IsSubsetOf(status.members)) return true;
@@ -125,6 +127,29 @@ MachineSet FindComponent(const Topology& topology, const ClusterStatus& status,
   return PathTree(topology, link_costs, origin).GetSubtree(origin);
 }
 
+std::optional<std::string> DescribeUncountedRisk(const ClusterConfig& config,
+                                                 const ClusterStatus& status,
+                                                 const MachineSet& machines) {
+  const MachineSet holders = status.sole_holders.value_or(MachineSet()) & status.members & machines;
+  if (!holders.IsEmpty()) {
+    return fmt::format(
+        "machines {} may have the last copy of steps whose outcomes `hulmesh recover` has missed; "
+        "run `hulmesh up` on the hosts of the old etcd members, keep the data for the time of "
+        "--retain-unclaimed, or run `hulmesh results release --all`",
+        holders.ToString());
+  }
+  const MachineSet stalled = (status.stalled_disks & status.members) - machines;
+  if (stalled.IsEmpty() || machines.IsEmpty()) return std::nullopt;
+  HolderPolicy policy(config);
+  policy.SetMembers(status.members, status.drained,
+                    MachineSet::MakeFull(config.GetMachineCount()) - status.absent_machines);
+  if (!policy.IsSufficient(((stalled | machines) & status.members).ToVector())) return std::nullopt;
+  return fmt::format(
+      "the other copies of some results may be on the disks of machines {}, which do not sync; "
+      "repair or drain those first",
+      stalled.ToString());
+}
+
 std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_data) {
   std::vector<std::string> effects;
   const Deployment& deployment = snapshot.deployment;
@@ -148,6 +173,8 @@ std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_
   if (MayHoldOnlyCopy(snapshot.config, status, local_machines, remaining, deletes_data)) {
     effects.emplace_back("this host may have the only copy of some results");
   }
+  if (const auto risk = DescribeUncountedRisk(snapshot.config, status, local_machines))
+    effects.push_back(*risk);
   return effects;
 }
 

@@ -20,4 +20,10 @@ namespace hulmesh {
 // too.
 [[nodiscard]] std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_data);
 
+// Returns a message if `machines` may have a last readable copy although ResultCounts shows none:
+// one that waits for the import of its outcome, or one whose other holders have stalled disks.
+[[nodiscard]] std::optional<std::string> DescribeUncountedRisk(const ClusterConfig& config,
+                                                               const ClusterStatus& status,
+                                                               const MachineSet& machines);
+
 }  // namespace hulmesh

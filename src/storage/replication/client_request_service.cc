@@ -160,7 +160,7 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
       holders.insert(holder == peers_.GetMachine() ? holders.end() : holders.begin(), holder);
     }
   };
-  AskMachines(task, machines, LocateRequest{task.result}, add_holders,
+  AskMachines(task, machines, LocateRequest{task.result, task.imported_outcome}, add_holders,
               [this](Task& task) { ContinueFetch(task); });
 }
 
@@ -302,6 +302,7 @@ void ClientRequestService::LookUpOutcome(Task& task) {
         return FailFetch(task, FetchStatus::kRankMissing);
       }
       task.job = outcome->call.job;
+      if (registry_.results.skipped_steps.Contains(outcome->step)) task.imported_outcome = *outcome;
       ContinueFetch(task);
     };
     return outcome_finder_.FindOutcome(step, BindTask(task, classify));
@@ -333,6 +334,8 @@ void ClientRequestService::ReportMissingResult(Task& task,
       !registry_.results.IsRecent(task.result.step, task.job.value_or(0)) &&
       (task.may_be_received || task.result.step < registry_.results.forgotten_release_end)) {
     reply.status = FetchStatus::kExpired;
+  } else if (registry_.results.skipped_steps.Contains(task.result.step) && !task.imported_outcome) {
+    reply.status = FetchStatus::kOutcomeMissed;
   }
   FinishTask(task, reply);
 }

@@ -70,6 +70,7 @@ class ClientRequestService {
     MachineSet tried_non_members;
     std::optional<MachineSet> non_members_without_copy;  // Set once a search has found no holder.
     std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.
+    std::optional<Outcome> imported_outcome;  // As in LocateRequest.
     // For a list.
     std::map<StepId, StoredStep> steps;
 

@@ -96,14 +96,17 @@ std::vector<ResultId> CopyCatalog::PollUnresolvedCopies(Time now) {
       if (calls.empty() || calls.back().job != call.job) calls.push_back(call);
     }
     pending_lookup_count_ = static_cast<int>(calls.size());
-    for (const CallId& call : calls)
-      outcome_finder_.FindOutcome(call, std::bind_front(&CopyCatalog::ResolveCopies, this, call));
+    for (const CallId& call : calls) {
+      outcome_finder_.FindOutcome(call, [this, call](const Outcome* outcome) {
+        --pending_lookup_count_;
+        ResolveCopies(call, outcome);
+      });
+    }
   }
   return std::exchange(resolved_copies_, {});
 }
 
 void CopyCatalog::ResolveCopies(const CallId& call, const Outcome* outcome) {
-  --pending_lookup_count_;
   if (outcome == nullptr && registry_.MayLackOutcomes(call.job)) return;
   lookup_time_ = {};
   while (const auto entry = unresolved_copies_.extract(call)) {

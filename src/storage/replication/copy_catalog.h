@@ -33,6 +33,9 @@ class CopyCatalog {
   // A sealed copy stays while Registry::MayLackOutcomes holds for it, since its outcome may still
   // be imported. This repeats the lookups, and returns the copies that they have committed.
   [[nodiscard]] std::vector<ResultId> PollUnresolvedCopies(Time now);
+  [[nodiscard]] bool HasUnresolvedCopies() const { return !unresolved_copies_.empty(); }
+  // Commits or drops the unresolved copies of `call`. `outcome` may be nullptr.
+  void ResolveCopies(const CallId& call, const Outcome* outcome);
   [[nodiscard]] Time GetNextDeadline() const {
     if (!resolved_copies_.empty()) return {};
     return unresolved_copies_.empty() || pending_lookup_count_ > 0 ? kNever : lookup_time_;
@@ -63,7 +66,6 @@ class CopyCatalog {
     RangeSet::Range steps;
   };
 
-  void ResolveCopies(const CallId& call, const Outcome* outcome);
   void HandleCopyErased(ResultId id, CopyNumber number);
 
   const Registry& registry_;

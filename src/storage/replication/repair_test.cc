@@ -198,8 +198,8 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 1, 0}));
 }
 
-TEST(RepairTest, SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported) {
-  TestStoreCluster cluster;
+// Restarts all machines after a recovery that has missed step 0, and returns its outcome.
+Outcome RecoverWithoutOutcome(TestStoreCluster& cluster) {
   const CallId call = cluster.GetNextCall(cluster.CreateJob());
   cluster.StoreResults(call, 0, 5);
   cluster.Run();
@@ -210,11 +210,43 @@ TEST(RepairTest, SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported) {
   cluster.registry.results.SkipSteps({0, 100}, cluster.config.GetMachineCount());
   cluster.registry.decided_step_count = 100;
   cluster.RestartAll();
+  return outcome;
+}
+
+TEST(RepairTest, SealedCopyOutlastsARecoveryUntilItsOutcomeIsImported) {
+  TestStoreCluster cluster;
+  const Outcome outcome = RecoverWithoutOutcome(cluster);
   cluster.Run(std::chrono::minutes(1));
   cluster.RestartAll();
   cluster.outcomes.push_back(outcome);
   cluster.Run(std::chrono::seconds(10));
   EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kOk);
+}
+
+TEST(RepairTest, ResultOfAMissedStepIsLostNeitherBeforeNorRightAfterTheImport) {  // ST884
+  TestStoreCluster cluster;
+  const Outcome outcome = RecoverWithoutOutcome(cluster);
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kOutcomeMissed);
+  cluster.outcomes.push_back(outcome);
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kOk);
+}
+
+TEST(RepairTest, HolderOfACopyThatAwaitsItsOutcomeIsASoleHolderUntilTheImport) {  // OP1041
+  TestStoreCluster cluster;
+  const Outcome outcome = RecoverWithoutOutcome(cluster);
+  const auto list_sole_holders = [&] {
+    cluster.Run(std::chrono::seconds(10));
+    return cluster.machines[0].store->FindSoleHolders().value().ToVector();
+  };
+  EXPECT_THAT(list_sole_holders(), ElementsAre(0, 1));
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_THAT(list_sole_holders(), ElementsAre(0, 1));
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_THAT(list_sole_holders(), ElementsAre(0, 1));
+  cluster.outcomes.push_back(outcome);
+  EXPECT_THAT(list_sole_holders(), ElementsAre());
 }
 
 TEST(RepairTest, ReleaseOutlastsARecoveryThatLosesItsEntry) {

@@ -382,7 +382,7 @@ class ReplicatedResultStore final : public ResultStore {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
     if (!counts) return std::nullopt;
     CountReport report{*counts, slow_disks_.ListDisks(), is_etcd_short_of_space_,
-                       tracker_.HasResultWithoutMemberCopy()};
+                       tracker_.HasResultWithoutMemberCopy(), catalog_.HasUnresolvedCopies()};
     if (health_.IsSlow() || health_.IsStalled()) report.slow_disks.push_back(peers_.GetMachine());
     return report;
   }
@@ -453,7 +453,7 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kRowChunk:
         return transfer_.HandleRowChunk(Decode<RowChunk>(fields));
       case StorageMessageType::kLocateRequest:
-        return peers_.SendReply(address, LocateResult(Decode<LocateRequest>(fields).id));
+        return peers_.SendReply(address, LocateResult(Decode<LocateRequest>(fields)));
       case StorageMessageType::kListRequest:
         deferred_lists_.emplace_back(address, Decode<ListRequest>(fields).first_step);
         return AnswerLists();
@@ -524,7 +524,9 @@ class ReplicatedResultStore final : public ResultStore {
     peers_.SendReply(address, EmptyReply{});
   }
 
-  [[nodiscard]] LocateRequest::Reply LocateResult(ResultId id) {
+  [[nodiscard]] LocateRequest::Reply LocateResult(const LocateRequest& request) {
+    const auto& [id, outcome] = request;
+    if (outcome) catalog_.ResolveCopies(outcome->call, &*outcome);
     LocateRequest::Reply reply{tracker_.GetHolders(id),
                                store_.GetReceivedSteps(id.rank).Contains(id.step),
                                store_.MayHaveForgottenReceipt(id.rank, id.step),

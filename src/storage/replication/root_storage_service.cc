@@ -17,6 +17,7 @@ void RootStorageService::EndEpoch() {
   expiry_update_count_ = 0;
   reports_.clear();
   repairing_members_ = {};
+  unresolved_holders_ = {};
   releases_.clear();
   pins_.clear();
 }
@@ -58,6 +59,8 @@ void RootStorageService::HandleCountReport(MachineId sender, const CountReport& 
   reports_[sender] = report;
   repairing_members_.Erase(sender);
   if (report.counts.repair_count > 0) repairing_members_.Insert(sender);
+  unresolved_holders_.Erase(sender);
+  if (report.has_unresolved_copies) unresolved_holders_.Insert(sender);
   etcd_shortages_ = etcd_shortages_ & peers_.GetMemberSet();
   if (report.is_etcd_short_of_space) {
     etcd_shortages_.Insert(sender);
@@ -122,7 +125,13 @@ void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
 void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) const {
   if (registry_.epoch != peers_.GetEpoch() || reports_.empty()) return;
   if (registry_.repairs.IsRepairComplete()) {
-    if (!repairing_members_.IsEmpty()) entries.emplace_back(RepairResumed{});
+    const bool has_changed_holders =
+        (registry_.repairs.GetSoleHolders() & registry_.members) != unresolved_holders_;
+    if (!repairing_members_.IsEmpty()) {
+      entries.emplace_back(RepairResumed{});
+    } else if (has_changed_holders) {
+      ProposeRepairCompletion(entries);
+    }
   } else if (!std::ranges::all_of(registry_.repairs.GetPeriods(),
                                   &RepairHistory::Period::is_degraded) &&
              std::ranges::any_of(reports_, [](const auto& entry) {
@@ -130,9 +139,15 @@ void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) cons
              })) {
     // A departed machine may have the last intact copy, which the tracker forgets at a restart.
     entries.emplace_back(RepairResumed{});
-  } else if (repairing_members_.IsEmpty() && reports_.size() == peers_.GetMembers().size()) {
-    entries.emplace_back(RepairCompleted{ComputeSoleHolders(config_, registry_)});
+  } else if (repairing_members_.IsEmpty()) {
+    ProposeRepairCompletion(entries);
   }
+}
+
+void RootStorageService::ProposeRepairCompletion(std::vector<LogEntry>& entries) const {
+  if (reports_.size() != peers_.GetMembers().size()) return;
+  entries.emplace_back(
+      RepairCompleted{ComputeSoleHolders(config_, registry_) | unresolved_holders_});
 }
 
 std::optional<MachineSet> RootStorageService::FindSoleHolders() const {

@@ -41,6 +41,8 @@ class RootStorageService {
   // Returns RepairStart::file_system_indexes.
   [[nodiscard]] std::vector<std::uint16_t> NumberFileSystems() const;
   void ProposeRepairState(std::vector<LogEntry>& entries) const;
+  // Has no effect until all members have reported.
+  void ProposeRepairCompletion(std::vector<LogEntry>& entries) const;
 
   const ClusterConfig& config_;
   const Registry& registry_;
@@ -51,7 +53,8 @@ class RootStorageService {
   std::uint64_t expiry_update_count_ =
       0;  // Of ResultRetention, once the proposed ones are applied.
   std::map<MachineId, CountReport> reports_;
-  MachineSet repairing_members_;  // Those whose report has a `repair_count`.
+  MachineSet repairing_members_;   // Those whose report has a `repair_count`.
+  MachineSet unresolved_holders_;  // Their reports have `has_unresolved_copies`.
   MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.
   std::vector<Release> releases_;
   std::vector<MemberOutcomesPinned> pins_;  // That are not proposed yet.

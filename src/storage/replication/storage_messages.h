@@ -264,7 +264,9 @@ struct CountReport {
   std::vector<MachineId> slow_disks;    // The sender's, or that of a holder of its rank.
   bool is_etcd_short_of_space = false;  // On the sender's file system.
   bool has_result_without_member_copy = false;
-  HULMESH_FIELDS(counts, slow_disks, is_etcd_short_of_space, has_result_without_member_copy)
+  bool has_unresolved_copies = false;  // See CopyCatalog.
+  HULMESH_FIELDS(counts, slow_disks, is_etcd_short_of_space, has_result_without_member_copy,
+                 has_unresolved_copies)
   bool operator==(const CountReport&) const = default;
 };
 
@@ -333,7 +335,9 @@ struct LocateRequest {
     HULMESH_FIELDS(holders, is_received, may_be_received, is_tracked, is_released)
   };
   ResultId id;
-  HULMESH_FIELDS(id)
+  // Of a step that a recovery has skipped. The receiver may not have seen its import yet.
+  std::optional<Outcome> imported_outcome;
+  HULMESH_FIELDS(id, imported_outcome)
 };
 
 // Asks for the results of the ranks that the receiver tracks, in a limited number of steps.
