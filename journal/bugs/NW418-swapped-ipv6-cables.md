@@ -1,7 +1,5 @@
 # NW418: `up` does not name swapped IPv6 cables
 
-**Open.**
-
 ## Found by
 
 A test on real processes in network namespaces.
@@ -12,8 +10,16 @@ With `rp_filter=2` and two swapped cables that have only IPv6 addresses, `up` ti
 
 ## Cause
 
-As read from the code: `CableChecker` sends an IPv4 broadcast on each cable. The reverse path filter drops it on an interface without an IPv4 address.
+`CableChecker` sent an IPv4 broadcast on each cable. The reverse path filter drops it on an interface without an IPv4 address.
+
+## Fix
+
+A port with an IPv6 address also sends to, and listens on, the group of all nodes of its interface.
+
+## Cost
+
+One more socket for such a port, and four datagrams a second while it has no connection.
 
 ## Test
 
-`test_first_start_names_swapped_ipv6_cables` in `tests/network/test_open_network_bugs.py`, an expected failure.
+`test_first_start_names_swapped_ipv6_cables` in `tests/network/test_open_network_bugs.py`.

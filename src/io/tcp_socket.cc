@@ -92,6 +92,11 @@ std::string FormatIp(const sockaddr* address) {
 
 bool IsIpv6(std::string_view ip) { return ip.find(':') != ip.npos; }
 
+bool IsIpAddress(const std::string& text) {
+  in6_addr address{};
+  return inet_pton(IsIpv6(text) ? AF_INET6 : AF_INET, text.c_str(), &address) == 1;
+}
+
 bool IsLoopbackIp(std::string_view ip) { return ip.starts_with("127.") || ip == "::1"; }
 
 std::string TcpAddress::ToString() const {
@@ -180,14 +185,14 @@ std::string FindInterface(const std::string& ip) {
   return "";
 }
 
-FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port) {
-  FileDescriptor result = CreateSocket(kBroadcastIp, SOCK_DGRAM);
+FileDescriptor BindBroadcastSocket(const std::string& interface, const TcpAddress& address) {
+  FileDescriptor result = CreateSocket(address.ip, SOCK_DGRAM);
   SetOption(result, SOL_SOCKET, SO_BROADCAST, 1);
   SetOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
   CheckSystemCall(
       setsockopt(result.Get(), SOL_SOCKET, SO_BINDTODEVICE, interface.c_str(), interface.size()),
       "bind a socket to interface {}", interface);
-  BindSocket(result, {kBroadcastIp, port}, "bind the UDP port");
+  BindSocket(result, address, "bind the UDP port");
   return result;
 }
 

@@ -11,6 +11,7 @@
 namespace hulmesh {
 
 [[nodiscard]] bool IsIpv6(std::string_view ip);
+[[nodiscard]] bool IsIpAddress(const std::string& text);
 [[nodiscard]] bool IsLoopbackIp(std::string_view ip);
 
 struct TcpAddress {
@@ -60,8 +61,11 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 [[nodiscard]] std::string FindInterface(const std::string& ip);
 
 inline constexpr const char* kBroadcastIp = "255.255.255.255";
-// Returns a socket that sends and receives broadcasts with `port` on one interface. Throws IoError.
-[[nodiscard]] FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port);
+inline constexpr const char* kAllNodesIp = "ff02::1";  // The counterpart in IPv6.
+// Returns a socket that sends and receives datagrams for `address`, which has one of these two IPs,
+// on one interface. Throws IoError.
+[[nodiscard]] FileDescriptor BindBroadcastSocket(const std::string& interface,
+                                                 const TcpAddress& address);
 
 // A datagram that cannot be sent is dropped.
 void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteView bytes);

@@ -56,13 +56,11 @@ def test_traffic_leaves_a_slow_tcp_link_within_two_short_steps(run_scenario):
     assert set(run_scenario(scenarios.list_short_steps_on_slow_link)) <= {0, 1}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW417")
 def test_first_start_accepts_an_ipv6_cable_without_a_carrier(run_scenario):
     exit_code, message = run_scenario(scenarios.start_host_without_carrier, timeout=60)
     assert exit_code == 0, message
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW418")
 def test_first_start_names_swapped_ipv6_cables(run_scenario):
     messages = run_scenario(scenarios.start_hosts_with_swapped_ipv6_cables, timeout=60)
     assert "but should lead to" in messages, messages

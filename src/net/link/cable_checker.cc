@@ -20,7 +20,7 @@ struct Broadcast {
 
 CableChecker::CableChecker(const ClusterConfig& config, const Deployment& deployment,
                            MachineId machine)
-    : topology_(config.topology), machine_(machine), udp_port_(deployment.base_port) {
+    : topology_(config.topology), machine_(machine) {
   if (deployment.link_ips.empty()) return;
   std::array<std::string, kPortCount> interfaces;
   for (Port port = 0; port < kPortCount; ++port) {
@@ -29,7 +29,13 @@ CableChecker::CableChecker(const ClusterConfig& config, const Deployment& deploy
   }
   for (Port port = 0; port < kPortCount; ++port) {
     if (interfaces[port].empty() || std::ranges::count(interfaces, interfaces[port]) > 1) continue;
-    ports_[port].socket = BindBroadcastSocket(interfaces[port], udp_port_);
+    const auto add_channel = [&](const char* ip) {
+      const TcpAddress address{ip, static_cast<std::uint16_t>(deployment.base_port)};
+      ports_[port].channels.push_back({address, BindBroadcastSocket(interfaces[port], address)});
+    };
+    add_channel(kBroadcastIp);
+    // The reverse path filter drops IPv4 on an interface without such an address.
+    if (IsIpv6(deployment.link_ips.at(MakeLinkId(machine, port)))) add_channel(kAllNodesIp);
     next_time_ = {};
   }
 }
@@ -39,25 +45,25 @@ void CableChecker::Poll(const LinkConnector::Demands& demands, Time now) {
   next_time_ = now + kInterval;
   for (Port port = 0; port < kPortCount; ++port) {
     PortState& state = ports_[port];
-    if (!state.socket.IsOpen()) continue;
     if (demands[port] != LinkDemand::kConnect) {
       state.miswired_end = {};
       continue;
     }
-    ReceiveBroadcasts(port, now);
-    SendDatagram(state.socket, {kBroadcastIp, udp_port_},
-                 ViewAsBytes(Broadcast{.link = MakeLinkId(machine_, port)}));
+    for (const auto& [address, socket] : state.channels) {
+      ReceiveBroadcasts(port, socket, now);
+      SendDatagram(socket, address, ViewAsBytes(Broadcast{.link = MakeLinkId(machine_, port)}));
+    }
   }
 }
 
 // Behind a switch, a port hears the expected end and many others.
-void CableChecker::ReceiveBroadcasts(Port port, Time now) {
+void CableChecker::ReceiveBroadcasts(Port port, const FileDescriptor& socket, Time now) {
   PortState& state = ports_[port];
   const LinkId link = MakeLinkId(machine_, port);
   Endpoint end = state.miswired_end;
   for (int count = 0; count < kMaxReceiveCount; ++count) {
     Broadcast broadcast;
-    const ssize_t size = recv(state.socket.Get(), &broadcast, sizeof(broadcast), MSG_TRUNC);
+    const ssize_t size = recv(socket.Get(), &broadcast, sizeof(broadcast), MSG_TRUNC);
     if (size < 0) break;
     if (size != sizeof(broadcast) || broadcast.magic != Broadcast().magic ||
         broadcast.link == link ||

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "net/link/link_connector.h"
 #include "operations/deployment/deployment.h"
@@ -24,17 +25,20 @@ class CableChecker {
   [[nodiscard]] Endpoint GetMiswiredEnd(Port port) const { return ports_[port].miswired_end; }
 
  private:
-  struct PortState {
+  struct Channel {
+    TcpAddress address;
     FileDescriptor socket;
+  };
+  struct PortState {
+    std::vector<Channel> channels;  // For IPv4, and for IPv6 if the cable has such an address.
     Endpoint miswired_end;
     Time expected_end_time{};  // When the expected port was last heard.
   };
 
-  void ReceiveBroadcasts(Port port, Time now);
+  void ReceiveBroadcasts(Port port, const FileDescriptor& socket, Time now);
 
   const Topology& topology_;
   MachineId machine_;
-  std::uint16_t udp_port_;
   std::array<PortState, kPortCount> ports_;
   Time next_time_ = kNever;
 };

@@ -15,10 +15,21 @@ constexpr std::uint64_t kNodeMemoryBytes = 4 << 20;
 constexpr std::uint64_t kEtcdMemoryBytes = 64 << 20;
 constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
 
+// Linux binds no IPv6 address, and selects none as a source, until its interface has had a carrier.
+bool IsTentativeIp(const std::string& ip) {
+  if (!IsIpv6(ip) || FindInterface(ip).empty()) return false;
+  try {
+    std::ignore = BindUdpSocket({ip});
+    return false;
+  } catch (const IoError&) {
+    return true;
+  }
+}
+
 // If two cables share a subnet, the kernel sends the traffic of both through one interface.
 void CheckCableRoutes(const PortAddresses& addresses, const std::vector<std::string>& link_ips) {
   for (const std::optional<LinkAddresses>& link : addresses) {
-    if (!link || !FindInterface(link->remote.ip).empty()) continue;
+    if (!link || !FindInterface(link->remote.ip).empty() || IsTentativeIp(link->local.ip)) continue;
     const std::string source_ip = FindSourceIp(link->remote.ip);
     if (source_ip.empty() || std::ranges::count(link_ips, source_ip) == 0) continue;
     const std::string expected_interface = FindInterface(link->local.ip);
@@ -76,8 +87,10 @@ void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
   const AddressCheck check = deployment.link_ips.empty() ? AddressCheck::kRequired : cable_check;
   for (const MachineId machine : processes.machines) {
     for (const TcpAddress& address : deployment.ListListenAddresses(config, machine)) {
-      std::ignore = ListenOnTcpSocket(address, check);
-      std::ignore = BindUdpSocket(address, check);
+      const AddressCheck address_check =
+          !deployment.link_ips.empty() && IsTentativeIp(address.ip) ? AddressCheck::kNone : check;
+      std::ignore = ListenOnTcpSocket(address, address_check);
+      std::ignore = BindUdpSocket(address, address_check);
     }
     if (!deployment.link_ips.empty() && check == AddressCheck::kRequired)
       CheckCableRoutes(deployment.GetPortAddresses(config, machine), deployment.link_ips);
