@@ -177,8 +177,7 @@ void DataThread::RunPlanes(const std::stop_token& stop_token) {
     output_.Send(std::move(batches));
   };
   PollSet poll_set;
-  const BatchingPolicy batching(config_.link_bytes_per_second / config_.GetPlaneCount(),
-                                config_.emulates_links, /*nodes_per_cpu=*/0);
+  BatchingPolicy batching(/*link_bytes_per_second=*/0, config_.emulates_links, /*nodes_per_cpu=*/0);
   MemoryTrimmer trimmer(MemoryTrimmer::Scope::kThread);
   // The first frame faults in the huge page of this thread's pool, which takes milliseconds.
   std::ignore = planes.front().state.FillFrame(0, 0, ReadClock());
@@ -214,6 +213,7 @@ void DataThread::RunPlanes(const std::stop_token& stop_token) {
           polling_.ExpectsPlaneInputAfter({now, link_bytes, open_bytes, progress.minimum_duration});
       poller_.FinishRound(link_bytes, expects_input, now);
       trimmer.FinishRound(link_bytes, now);
+      batching.SetLinkRate(plane.links.GetNominalRate() / config_.GetPlaneCount());
       const Time round_time = batching.GetPipelinedRoundTime(link_bytes, now, progress, open_bytes);
       // Only a cheap worker answers in many small batches. Measurements:
       // journal/time-fast-links.md.

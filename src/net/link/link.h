@@ -22,6 +22,7 @@ class Link {
   void ShareWire(const Link& node_link);
   // Keeps the connection. A plane passes the `node_link` of ShareWire, which already has the rate.
   void SetNominalRate(double rate, Time now, const Link* node_link = nullptr);
+  [[nodiscard]] double GetNominalRate() const { return nominal_rate_; }
   // Replaces any earlier connection, without telling the endpoint, which must know of the new one.
   void Attach(BufferedSocket socket, LinkEndpoint& endpoint, Time now);
   // Ends the connection without telling the endpoint, which may call this.

@@ -16,6 +16,7 @@ class PlaneLinks {
   void AddConnection(PlaneConnection connection);
   // These three are as in Link.
   void SetNominalRate(double rate, const LinkSet& node_links);
+  [[nodiscard]] double GetNominalRate() const { return links_.front().GetNominalRate(); }
   void SetFractions(const LinkFractions& fractions);
   void AddToReports(std::array<PortReport, kPortCount>& reports) const;
 
