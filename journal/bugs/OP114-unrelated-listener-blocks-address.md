@@ -16,7 +16,9 @@ A host's DNS name returned to an earlier address, and another cluster with the s
 
 An open port does not count if it proves to be unrelated. On a node's port, the reply to a link greeting must name the cluster's credentials; without a reply, the heartbeats' UDP port must be open too. On an etcd member's port, a reply must be TLS with a certificate of the cluster's authority.
 
-Three listeners still count, since they look like a predecessor: a cluster with the same credentials, one that ignores or aborts the handshake on an etcd member's port, and one that never answers on a node's port if it has the UDP port or the cluster has a wiring file.
+A cluster with the same credentials is told apart by the id of its etcd. A member names it in any response, and a node in its reply to a probe, in place of the unused nonce.
+
+A listener that never answers still counts: on an etcd member's port, or on a node's port if it has the UDP port too or the cluster has a wiring file. It sends the same packets as a paused predecessor, and a spare must not displace that, whose disk may have a result's last copy.
 
 ## Failed attempts
 
@@ -28,5 +30,4 @@ Up to 2 s for each silent listener. A predecessor that has missed a rotation no 
 
 ## Test
 
-`test_host_regains_its_address_beside_an_unrelated_listener` and `test_etcd_host_regains_its_address_beside_another_cluster` in `tests/network/test_dns_names.py`, and `test_spare_is_refused_while_a_paused_node_or_a_member_remains` in `tests/operations/test_spares.py`.
-The expected failure `test_host_regains_its_address_beside_a_cluster_with_the_same_credentials` in `tests/network/test_dns_names.py` shows what remains.
+`test_host_regains_its_address_beside_an_unrelated_listener` and `test_host_regains_its_address_beside_another_cluster` in `tests/network/test_dns_names.py`, and `test_spare_is_refused_while_a_paused_node_or_a_member_remains` in `tests/operations/test_spares.py`.

@@ -28,6 +28,10 @@ Corruption that leaves no wrong checksum, such as of a page header or of a value
 Two members that differ, each with valid checksums, are the same evidence whichever of them is corrupt. The higher head is no safe choice, since a member whose conditions read a corrupt key applies writes that the others reject.
 `test_node_waits_for_third_member_while_two_differ` shows that the node waits.
 
+This is a failure of two members, for which the guarantees promise no commit. One corrupt member among n is outvoted only if the answers of n - 1 members have an intact majority, which takes n = 4. A corrupt page header can show an earlier version of the whole tree, with valid checksums.
+Let two members have the heads H1 and a later H2. Either the first has fallen back to H1, or the second has applied a write that its corrupt condition accepted. Both databases are the same in the two cases, and the Raft log that would decide it is compacted.
+Requiring a checksum on each head of the current format would pass the expected failure, which zeroes one, but leave the rest. It was not built.
+
 ## Cost
 
 16 bytes a value, three requests for each read with 13 small ranges each, and one scan at a member's start. Beside a corrupt member and a paused one, a read waits 3 s for the latter.

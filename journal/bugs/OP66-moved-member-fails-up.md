@@ -18,7 +18,7 @@ Such an exit is no error if a peer's member list, which needs no quorum, has the
 
 ## Cost
 
-None. The error remains if the destination has an address that this host has not learned yet.
+None.
 
 ## Test
 

@@ -6,6 +6,7 @@
 #include "cli/command_registry.h"
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/host_addresses.h"
+#include "operations/cluster/linked_data.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
@@ -39,6 +40,7 @@ int RunNode(const NodeArguments& arguments) {
   if (ClaimPidFile(state_directory.GetNodePidPath(*machine))) {
     UpdateDeployment(state_directory, ResolveHostAddresses);  // Otherwise `up` has done so.
   }
+  AddLinkedDataReferences(state_directory, state_directory.GetDataDirectory(*machine));
   StartLogging(fmt::format("machine {}", *machine));
   // A write past the file size limit must end in an error message, and not in a signal.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);

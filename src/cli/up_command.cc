@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "cli/cluster_flags.h"
 #include "cli/command_registry.h"
+#include "client/library/cluster_requests.h"
 #include "client/library/status_query.h"
 #include "io/clock.h"
 #include "operations/cluster/cluster.h"
@@ -10,6 +11,7 @@
 #include "operations/cluster/host_file.h"
 #include "operations/cluster/wiring_file.h"
 #include "tools/workload/static_weights.h"
+#include "topology/redundancy_rule.h"
 
 namespace hulmesh {
 namespace {
@@ -77,6 +79,23 @@ void WarnOfOverriddenFlags(const StateDirectory& state_directory, const ClusterF
   }
 }
 
+// Only the running cluster knows its placement, and only it can change that.
+void RequireMinimumReplicas(const StateDirectory& state_directory) {
+  ClusterConfig config = LoadClusterConfig(state_directory);
+  config.deferred_machines = {};  // They may have joined.
+  try {
+    config.placement = internal::ClusterRequests(state_directory)
+                           .GetPlacement({internal::MakeDeadline(Timeout(10))})
+                           .rows;
+    RequireRedundantPlacement(config);
+  } catch (const Unavailable&) {
+    // This host has no machines, or the root has just failed. `status` has the same check.
+  } catch (const InvalidArgument& error) {
+    throw Error(fmt::format("{}; the cluster serves, so run `hulmesh place --exclude-dead --apply`",
+                            error.what()));
+  }
+}
+
 int RunUp(const UpArguments& arguments) {
   const Time start = ReadClock();
   const StateDirectory state_directory(arguments.state_directory);
@@ -107,10 +126,15 @@ int RunUp(const UpArguments& arguments) {
       changes_own_file
           ? RevertConfiguredSettings(state_directory, config, options.flag_setting_keys)
           : config;
+  const bool raises_minimum =
+      changes_own_file &&
+      config.min_replica_count > LoadClusterConfig(state_directory).min_replica_count;
   const LaunchResult result = StartCluster(state_directory, file_config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
-  if (options.last_stage == LaunchStage::kServing && !is_creation)
+  if (options.last_stage == LaunchStage::kServing && !is_creation) {
     WarnOfOverriddenFlags(state_directory, arguments.cluster_flags, config);
+    if (raises_minimum) RequireMinimumReplicas(state_directory);
+  }
   if (!result.adopted_settings.empty()) {
     fmt::print("adopted the running cluster's {}\n", fmt::join(result.adopted_settings, ", "));
   }

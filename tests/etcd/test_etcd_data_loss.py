@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+from hosts_support import run_in_parallel
 from python_support import wait_until
 
 
@@ -27,3 +28,14 @@ def test_up_restores_the_data_before_the_watchdog_sees_its_deletion(create_hosts
     hosts.run("a", "up")
     assert list((tmp_path / "a/etcd/0/data/member/wal").glob("*.wal"))
     hosts.wait_until_healthy()
+
+
+def test_host_without_machines_waits_until_its_member_has_rejoined(create_hosts, tmp_path):
+    """OP1044. Otherwise the repair of one member after another deletes the data of all."""
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    run_in_parallel(lambda name: hosts.run(name, "down"), "bc")
+    shutil.rmtree(tmp_path / "c/etcd/2/data/member")
+    hosts.assert_refused("c", "etcd member 2", "up", "--timeout=1")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "bc")
+    assert list(tmp_path.glob("c/etcd/2/data/member/wal/*.wal"))

@@ -3,7 +3,10 @@
 import contextlib
 import os
 import shutil
+import socket
+import ssl
 import subprocess
+import time
 
 import pytest
 
@@ -218,3 +221,39 @@ def test_two_new_members_reuse_no_step_number_while_the_survivor_is_down(
     run_in_parallel(lambda name: hosts.start(name, create=create), "bc")
     hosts.assert_stored(step, batches)
     assert hosts.run_step("b")[0] > step + 1
+
+
+def test_certificate_of_a_member_does_not_depend_on_the_clock_at_its_start(create_hosts):  # OP1052
+    hosts = create_hosts(a="z=0 etcd", b="z=1")
+    time.sleep(1)  # The resolution of a certificate's times.
+    hosts.start_all()
+    keys = hosts.directory / "keys"
+    context = ssl.create_default_context(cafile=keys / "authority.crt")
+    context.load_cert_chain(keys / "cluster.crt", keys / "cluster.key")
+    address = hosts.addresses["a"], hosts.read_deployment("a")["base_port"]
+    with context.wrap_socket(socket.create_connection(address), server_hostname=address[0]) as tls:
+        assert tls.getpeercert()["notBefore"] == context.get_ca_certs()[0]["notBefore"]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_new_member_listens_again_after_a_failed_accept(create_hosts, hulmesh_path, tmp_path):
+    """OP831. strace counts the calls of each thread, so the port fails again and again."""
+    hosts = create_hosts()
+    hosts.start("a", "--prepare-only")
+    trace_path = tmp_path / "trace"
+    flags = ["-f", "--trace=accept", "--inject=accept:error=ECONNABORTED:when=1", "-o", trace_path]
+    command = [hulmesh_path, "etcd", "--state-dir", tmp_path / "a", "--member=0"]
+    with subprocess.Popen(["strace", *flags, *command]) as tracer:
+        try:
+            wait_until(
+                lambda: (
+                    tracer.poll() is not None
+                    or (trace_path.exists() and trace_path.read_text().count("(INJECTED)") > 1)
+                )
+            )
+            if tracer.poll() is not None and "(INJECTED)" not in trace_path.read_text():
+                pytest.skip("ptrace is not permitted")
+            assert tracer.poll() is None
+        finally:
+            hosts.run("a", "down")
+            tracer.kill()

@@ -13,6 +13,11 @@ from python_support import wait_until
 SIX_HOSTS = {name: f"z={index}" + " etcd" * (index < 3) for index, name in enumerate("abcdef")}
 
 
+def is_port_open(ip, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((ip, port)) == 0
+
+
 def test_only_one_of_several_simultaneous_moves_is_accepted(create_hosts):
     hosts = create_hosts(**SIX_HOSTS)
     hosts.start_all()
@@ -94,21 +99,23 @@ def test_start_without_a_quorum_ends_when_its_host_is_stopped(create_hosts, tmp_
         assert start.result().returncode == 1
 
 
-def test_old_host_without_machines_starts_before_etcd_has_a_quorum(create_hosts, tmp_path):
+@pytest.mark.parametrize("has_new_address", [False, True])  # OP66 and OP66-r
+def test_old_host_without_machines_starts_before_etcd_has_a_quorum(
+    create_hosts, tmp_path, has_new_address
+):
     hosts = create_hosts(a="z=0 etcd", b="z=1", c="etcd", d="etcd")
     hosts.start_all()
     hosts.run("d", "down")
+    if has_new_address:
+        hosts.run("b", "down")
+        hosts.change_address("b")
+        hosts.start("b", create=False)
     hosts.run("b", "move-etcd", "--member=2")
     for _ in range(2):  # Member 1 logs the commit index of the move only with a later entry.
         hosts.post_to_etcd(1, "kv/put", {"key": "a2V5", "value": "a2V5"})
     hosts.stop_all()
     hosts.run("c", "up")
-
-    def is_peer_port_open():
-        with socket.socket() as probe:
-            return probe.connect_ex((hosts.addresses["c"], 12003)) == 0
-
-    wait_until(is_peer_port_open)
+    wait_until(lambda: is_port_open(hosts.addresses["c"], 12003))
     hosts.run("d", "up")
     assert (tmp_path / "d/etcd/2/data/member").exists()  # Its removal needs a quorum.
     run_in_parallel(lambda name: hosts.run(name, "up"), "ab")
@@ -131,6 +138,31 @@ def test_creation_finds_members_that_have_moved_to_unmarked_hosts(create_hosts):
     for key in ("etcd_cluster_id", "etcd_host_indexes"):
         assert hosts.read_deployment("a")[key] == hosts.read_deployment("b")[key]
     hosts.run_step()
+
+
+def test_creation_finds_the_nodes_of_a_cluster_whose_members_are_down(create_hosts):  # OP412
+    hosts = create_hosts("--torus=2x1x3", a="z=0 etcd", b="z=1", c="z=2")
+    hosts.start_all()
+    wait_until(lambda: hosts.read_deployment("b")["etcd_cluster_id"])
+    hosts.stop_all()
+    hosts.run("b", "up", "--no-wait")
+    wait_until(lambda: is_port_open(hosts.addresses["b"], 12008))
+    process = hosts.start("a", "--create", "--no-wait", directory_name="new_disk", check=False)
+    assert process.returncode == 1 and "so the cluster exists" in process.stderr
+
+
+def test_move_follows_symbolic_links_on_both_hosts(create_hosts, tmp_path):  # OP1048
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    for name in "bd":
+        hosts.start(name, "--prepare-only")
+        (tmp_path / name / "etcd/1").mkdir(parents=True, exist_ok=True)
+        (tmp_path / name / "etcd/1").rename(tmp_path / f"disk_{name}")
+        (tmp_path / name / "etcd/1").symlink_to(tmp_path / f"disk_{name}")
+    hosts.start_all()
+    hosts.run("d", "move-etcd", "--member=1")
+    hosts.run("b", "down")
+    hosts.run("b", "up")
+    assert {path.parts[-4] for path in tmp_path.glob("disk_*/data/member/wal")} == {"disk_d"}
 
 
 def test_move_back_keeps_a_member_that_the_quorum_needs(create_hosts):
@@ -160,14 +192,7 @@ def test_member_with_an_unfinished_move_can_be_recovered(create_hosts, tmp_path)
     hosts.assert_stored(*result)
 
 
-@pytest.mark.parametrize(
-    "knowledge",
-    [
-        "addresses",
-        "host_file",
-        pytest.param("none", marks=pytest.mark.xfail(strict=True, reason="OP552: no address")),
-    ],
-)
+@pytest.mark.parametrize("knowledge", ["addresses", "host_file", "none"])  # OP552
 def test_host_that_missed_the_moves_finds_etcd(create_hosts, knowledge):
     hosts = create_hosts("--torus=2x1x3", a="z=0 etcd", b="z=1", c="z=2 deferred")
     address = hosts.addresses["c"]
@@ -186,7 +211,7 @@ def test_host_that_missed_the_moves_finds_etcd(create_hosts, knowledge):
         hosts.start("b", "--no-wait", create=False)
     else:
         hosts.run("b", "up", "--no-wait")
-    deadline = time.monotonic() + (5 if knowledge == "none" else 60)
+    deadline = time.monotonic() + 60
     while hosts.read_deployment("b")["etcd_host_indexes"] != [2, 2, 0]:
         assert time.monotonic() < deadline
         time.sleep(0.1)

@@ -639,3 +639,16 @@ def test_only_a_member_with_a_link_is_ready(create_hosts):
     for name in "bc":  # Without etcd's quorum, machine 0 stays a member of its latest epoch.
         hosts.run(name, "down")
     wait_until(lambda: "has no link" in hosts.run("a", "ready", check=False).stderr)
+
+
+def test_up_rejects_a_placement_below_a_raised_minimum(
+    run_up, run_hulmesh, state_directory
+):  # OP1047
+    run_up("--torus=2x1x1", "--experts=8")
+    run_hulmesh("down", "--state-dir", state_directory)
+    command = ("up", "--state-dir", state_directory, "--min-replicas=2")
+    process = run_hulmesh(*command, check=False)
+    assert process.returncode == 1 and "needs each expert on 2" in process.stderr
+    run_hulmesh("place", "--state-dir", state_directory, "--exclude-dead", "--apply")
+    status = json.loads(run_hulmesh("status", "--state-dir", state_directory, "--json").stdout)
+    assert (status["min_replica_count"], status["under_replicated_experts"]) == (2, [])

@@ -140,3 +140,26 @@ def test_repair_keeps_a_link_and_removal_deletes_the_data_behind_it(
     assert (tmp_path / "etcd/member").exists()
     run_hulmesh("down", "--state-dir", directory, "--remove")
     assert [path.name for path in tmp_path.glob("*/*")] == ["foreign"] * 2
+
+
+@pytest.mark.parametrize("paths", [("machines", "etcd"), ("machines/0/data", "etcd/1/data")])
+def test_data_behind_a_link_stays_until_its_last_state_directory_is_removed(
+    start_cluster, run_hulmesh, tmp_path, paths
+):  # OP1040
+    directory = start_cluster("--torus=2x1x1", "--experts=8", "--hidden=32")
+    with hulmesh.connect(directory, [0]) as client:
+        batches = make_batches(client, 5)
+        step = client.exchange(batches).step
+    run_hulmesh("down", "--state-dir", directory)
+    (tmp_path / "disks").mkdir()
+    for index, path in enumerate(paths):
+        shutil.move(directory / path, tmp_path / f"disks/{index}")
+        (directory / path).symlink_to(tmp_path / f"disks/{index}")
+    run_hulmesh("up", "--state-dir", directory)
+    ignore = shutil.ignore_patterns("*.sock", "client:0", "wal", "snap", "pid*", "*.new")
+    shutil.copytree(directory, tmp_path / "backup", symlinks=True, ignore=ignore)
+    assert "stays" in run_hulmesh("down", "--state-dir", tmp_path / "backup", "--remove").stderr
+    with hulmesh.connect(directory) as client:
+        assert_results_equal({0: client.fetch(step, 0)}, batches)
+    run_hulmesh("down", "--state-dir", directory, "--remove")
+    assert list(tmp_path.glob("disks/*/*")) == []

@@ -86,6 +86,12 @@ std::uint64_t ComputeLinkDigest(const ClusterConfig& config,
   return AddAddressesToDigest(ComputeConfigDigest(config), addresses);
 }
 
+std::uint64_t ComputeDeploymentId(const Deployment& deployment) {
+  if (deployment.host_ips.size() == 1) return kSingleHostDeploymentId;
+  if (deployment.etcd_cluster_id.empty()) return 0;
+  return HashBytes(Encode(deployment.etcd_cluster_id)) | 1U;
+}
+
 LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
                              KeyLoader load_keys, MachineId machine)
     : config_(config),
@@ -97,13 +103,14 @@ LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& depl
                                  is_wired_ ? AddressCheck::kNone : AddressCheck::kRequired)),
       local_listener_(
           ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
-  SetAddresses(deployment.GetPortAddresses(config, machine));
+  SetDeployment(deployment);
 }
 
-void LinkConnector::SetAddresses(const PortAddresses& addresses) {
-  addresses_ = addresses;
+void LinkConnector::SetDeployment(const Deployment& deployment) {
+  addresses_ = deployment.GetPortAddresses(config_, machine_);
+  deployment_id_ = ComputeDeploymentId(deployment);
   for (Port port = 0; port < kPortCount; ++port)
-    link_digests_[port] = AddAddressesToDigest(config_digest_, addresses[port]);
+    link_digests_[port] = AddAddressesToDigest(config_digest_, addresses_[port]);
 }
 
 void LinkConnector::AddTo(PollSet& poll_set) const {
@@ -168,7 +175,8 @@ bool LinkConnector::NeedsDial(Port port, const Demands& demands) const {
 
 void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port,
                                  BundleMember member, Time now) {
-  auto identity = std::make_unique<ClusterIdentity>(ClusterIdentity{load_keys_(), link_digests_});
+  auto identity = std::make_unique<ClusterIdentity>(ClusterIdentity{
+      .keys = load_keys_(), .link_digests = link_digests_, .deployment_id = deployment_id_});
   const LinkHandshake handshake(*identity, config_.topology, machine_, dialed_port, member);
   attempts_.push_back(
       {BufferedSocket(std::move(descriptor)), std::move(identity), handshake, dialed_port, now});
@@ -238,7 +246,7 @@ bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
     }
   } catch (const Error& error) {
     is_rejected = true;
-    LogFailure(error, now);
+    if (!attempt.handshake.IsProbe()) LogFailure(error, now);
   }
   const std::optional<Port> port = attempt.handshake.GetPort();
   if (port && demands[*port] == LinkDemand::kRefuse) return false;

@@ -28,6 +28,11 @@ inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 [[nodiscard]] std::uint64_t ComputeLinkDigest(const ClusterConfig& config,
                                               const std::optional<LinkAddresses>& addresses);
 
+inline constexpr std::uint64_t kSingleHostDeploymentId = 2;  // It keeps no id of its etcd.
+// Returns a value that tells a cluster of several hosts from each other one with its credentials,
+// or 0 until this host knows the id of its etcd.
+[[nodiscard]] std::uint64_t ComputeDeploymentId(const Deployment& deployment);
+
 struct AuthenticatedConnection {
   Port port = 0;
   std::uint32_t session = 0;
@@ -55,7 +60,7 @@ class LinkConnector {
                 MachineId machine);
 
   // Takes the addresses after a neighbor's host has been replaced.
-  void SetAddresses(const PortAddresses& addresses);
+  void SetDeployment(const Deployment& deployment);
 
   void AddTo(PollSet& poll_set) const;
   [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
@@ -102,6 +107,7 @@ class LinkConnector {
   const KeyLoader load_keys_;
   const std::uint64_t config_digest_;
   std::array<std::uint64_t, kPortCount> link_digests_{};
+  std::uint64_t deployment_id_ = 0;
   MachineId machine_;
   std::vector<Listener> tcp_listeners_;
   Listener local_listener_;

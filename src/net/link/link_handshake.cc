@@ -21,7 +21,9 @@ struct Greeting {
   LinkId link = 0;  // The sender's direction.
   std::uint64_t cluster_id = 0;
   std::uint64_t link_digest = 0;
-  std::array<std::uint64_t, 2> nonce{};  // A dialer's begins with BundleMember::bundle_id.
+  // A dialer's begins with BundleMember::bundle_id. The reply to a probe, which precedes no proof,
+  // has kMagic and ClusterIdentity::deployment_id since version 0.6.0.
+  std::array<std::uint64_t, 2> nonce{};
   HULMESH_FIELDS(magic, protocol_version, link, cluster_id, link_digest, nonce)
 };
 constexpr std::size_t kGreetingBytes = 48;
@@ -88,6 +90,7 @@ void LinkHandshake::SendGreeting() {
     greeting.link |= LinkId{member_.index} << kMemberIndexShift;
     greeting.nonce[0] = member_.bundle_id;
   }
+  if (is_probe_) greeting.nonce = {kMagic, identity_->deployment_id};
   Writer(transcript_).Write(greeting);
   Writer(output_).Write(greeting);
 }
@@ -109,6 +112,7 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
   const Endpoint target = is_known_link ? topology_->GetEndpoint(greeting.link) : Endpoint{};
   if (!is_dialer_) {
     is_direct_ = greeting.link == kDirectLink;
+    is_probe_ = greeting.link == kProbeLink;
     if (target.machine == machine_ && IsDialedLink(*topology_, greeting.link)) port_ = target.port;
     for (std::size_t index = 0; index < identity_->keys.size(); ++index) {
       if (ComputeClusterId(identity_->keys[index]) == greeting.cluster_id) key_index_ = index;
@@ -165,6 +169,11 @@ bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys) {
   return greeting.link != kProbeLink && std::ranges::any_of(keys, [&](const LinkKey& key) {
            return greeting.cluster_id == LinkHandshake::ComputeClusterId(key);
          });
+}
+
+std::uint64_t ParseGreetingDeploymentId(ByteView reply) {
+  const auto [magic, deployment_id] = Decode<Greeting>(reply).nonce;
+  return magic == kMagic ? deployment_id : 0;
 }
 
 std::uint64_t ParseGreetingDigest(ByteView reply) { return Decode<Greeting>(reply).link_digest; }

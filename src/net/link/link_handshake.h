@@ -16,6 +16,7 @@ struct ClusterIdentity {
   // Per port: a digest of the cluster's settings and of the link's two addresses.
   std::array<std::uint64_t, kPortCount> link_digests{};
   std::uint32_t protocol_version = kLinkProtocolVersion;
+  std::uint64_t deployment_id = 0;  // Of ComputeDeploymentId. Only a probe gets it.
 };
 
 // Names one of the connections that a dialer opens together for one link.
@@ -51,6 +52,7 @@ class LinkHandshake {
   [[nodiscard]] std::optional<Port> GetPort() const { return port_; }
   [[nodiscard]] const BundleMember& GetBundleMember() const { return member_; }  // Likewise.
   [[nodiscard]] bool IsDirect() const { return is_direct_; }
+  [[nodiscard]] bool IsProbe() const { return is_probe_; }  // Its rejection is no error.
   // Nonzero and equal at both ends. Requires IsComplete.
   [[nodiscard]] std::uint32_t GetSession() const;
   // Returns the value by which a greeting names `key`.
@@ -77,6 +79,7 @@ class LinkHandshake {
   BundleMember member_;
   bool is_dialer_;
   bool is_direct_ = false;
+  bool is_probe_ = false;
   std::size_t key_index_ = 0;
   Stage stage_ = Stage::kGreeting;
   Bytes transcript_;  // The dialer's greeting, then the acceptor's.
@@ -87,6 +90,8 @@ class LinkHandshake {
 [[nodiscard]] Bytes MakeProbeGreeting(const LinkKey& key);
 // Returns whether `reply`, which has the size of the probe, is from a node with one of `keys`.
 [[nodiscard]] bool IsGreetingOfCluster(ByteView reply, std::span<const LinkKey> keys);
+// Returns the node's ClusterIdentity::deployment_id from such a reply, or 0 for an earlier version.
+[[nodiscard]] std::uint64_t ParseGreetingDeploymentId(ByteView reply);
 // Returns the node's ClusterIdentity::link_digests of port 0, from such a reply.
 [[nodiscard]] std::uint64_t ParseGreetingDigest(ByteView reply);
 

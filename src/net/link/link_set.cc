@@ -48,7 +48,7 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
 
 void LinkSet::SetDeployment(const Deployment& deployment) {
   const PortAddresses addresses = deployment.GetPortAddresses(config_, machine_);
-  connector_.SetAddresses(addresses);
+  connector_.SetDeployment(deployment);
   direct_client_.SetDeployment(deployment);
   heartbeats_.SetRemoteAddresses(addresses);
 }

@@ -402,6 +402,11 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
     guard->Dismiss();
     guard.emplace(state_directory, Removal::kNothing, options.executable, lock.GetDescriptor());
   }
+  // Until such a member of an existing cluster is healthy, the others cannot lose their data.
+  std::vector<int> joining_members = deployment.GetLocalEtcdMembers();
+  std::erase_if(joining_members, [&](int member) {
+    return deployment.etcd_cluster_id.empty() || HasEtcdData(state_directory, member);
+  });
   if (options.last_stage >= LaunchStage::kSpawned && missing.GetCount() > 0) {
     AppendToClusterLog(state_directory,
                        fmt::format("starting {} machines of {} and {} etcd members on {}",
@@ -431,7 +436,8 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
   try {
     if (options.last_stage == LaunchStage::kServing) {
       readiness = WaitUntilServing(state_directory, options.timeout,
-                                   needs_all_hosts ? options.timeout : kRestartGracePeriod);
+                                   needs_all_hosts ? options.timeout : kRestartGracePeriod,
+                                   joining_members);
     }
   } catch (const Error& error) {
     // The exit of one process must not stop an existing cluster that serves without it.

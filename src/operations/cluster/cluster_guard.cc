@@ -13,6 +13,7 @@
 #include "operations/cluster/cluster_processes.h"
 #include "operations/cluster/credential_rotation.h"
 #include "operations/cluster/etcd_member.h"
+#include "operations/cluster/linked_data.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
@@ -86,17 +87,17 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
   std::error_code ignored;
   std::filesystem::last_write_time(state_directory.GetConfigPath(),
                                    std::filesystem::file_time_type::clock::now(), ignored);
+  const bool removes_files =
+      removal == Removal::kAll || (removal == Removal::kUnusedCluster &&
+                                   std::filesystem::exists(GetUnusedMarkerPath(state_directory)));
+  if (removes_files) DetachLinkedData(state_directory);  // Pid files may be behind the links too.
   int process_count = 0;
   // Repeats, because another thread of the owner may have been restarting a node.
   while (const int count = KillProcesses(ListPidPaths(state_directory))) process_count += count;
   if (process_count > 0) {
     AppendToClusterLog(state_directory, fmt::format("stopped {} processes", process_count));
   }
-  if (removal == Removal::kNothing ||
-      (removal == Removal::kUnusedCluster &&
-       !std::filesystem::exists(GetUnusedMarkerPath(state_directory)))) {
-    return process_count;
-  }
+  if (!removes_files) return process_count;
   ReleaseStartReserve(state_directory);
   RemoveDirectoryTree(
       state_directory.GetConfigPath());  // First: it marks the directory as complete.

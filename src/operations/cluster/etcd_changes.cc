@@ -25,6 +25,14 @@ std::filesystem::path GetRestartMarkerPath(const StateDirectory& state_directory
   return state_directory.GetEtcdDirectory(member) / "is_restarting";
 }
 
+// A symbolic link stays, since it selects the disk of the member's next data on this host.
+void RemoveMemberFiles(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
+  WipeEtcdMember(state_directory, member);
+  if (!is_symlink(directory) && !is_symlink(GetEtcdDataPath(state_directory, member)))
+    RemoveDirectoryTree(directory);
+}
+
 // Moves the leadership away from `member`. Throws IoError unless etcd has a quorum without it.
 void PrepareMemberStop(const StateDirectory& state_directory, int member) {
   const Deployment deployment = LoadDeployment(state_directory);
@@ -89,7 +97,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   ImportOutcomesOfOldMember(state_directory, member);
 
   // The other two have a quorum, so it loses nothing if etcd still counts this copy.
-  RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+  RemoveMemberFiles(state_directory, member);
   CreatePrivateDirectory(state_directory.GetEtcdRoot());
   CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
   SyncDirectoryAndAncestors(state_directory.GetEtcdRoot());
@@ -97,7 +105,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
     ClaimEtcdMember(gateway, member, planned.etcd_generation, deployment);
   });
   if (!result.IsLocalEtcdMember(member)) {
-    RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+    RemoveMemberFiles(state_directory, member);
     return false;
   }
   AppendToClusterLog(state_directory,
@@ -128,7 +136,7 @@ std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
       retained_members.push_back(member);
     } else {
       ImportOutcomesOfOldMember(state_directory, member);
-      RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
+      RemoveMemberFiles(state_directory, member);
     }
   }
   return retained_members;

@@ -19,6 +19,7 @@
 #include "operations/cluster/etcd_start_checks.h"
 #include "operations/cluster/host_addresses.h"
 #include "operations/cluster/identity_renewal.h"
+#include "operations/cluster/linked_data.h"
 #include "operations/cluster/process.h"
 #include "operations/cluster/start_reserve.h"
 #include "operations/cluster/state_changes.h"
@@ -247,8 +248,9 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
     RequireLocalMember(deployment, member);
     if (!deployment.etcd_cluster_id.empty() || known_peer) {
       pairing.reset();  // This host has reached the cluster, so that exists.
-    } else if (!pairing && std::filesystem::exists(state_directory.GetEtcdDirectory(member) /
-                                                   kCreationFileName)) {
+    } else if ((!pairing || !pairing->IsListening()) &&
+               std::filesystem::exists(state_directory.GetEtcdDirectory(member) /
+                                       kCreationFileName)) {
       pairing.emplace(state_directory, deployment, member, path);
     }
     const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
@@ -553,6 +555,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   } else {
     std::filesystem::remove(supervised_path);
   }
+  AddLinkedDataReferences(state_directory, GetEtcdDataPath(state_directory, member));
   std::ignore = FindEtcdProgram();  // Before a change of the data or of etcd's members.
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});

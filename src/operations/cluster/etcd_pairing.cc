@@ -74,8 +74,12 @@ EtcdPairing::EtcdPairing(const StateDirectory& state_directory, const Deployment
   const TcpAddress address = deployment.GetEtcdPeerAddress(member);
   Require<IoError>(server_->bind_to_port(address.ip, address.port), "cannot listen on {}",
                    address.ToString());
-  thread_ = std::jthread([this] { server_->listen_after_bind(); });
-  while (!server_->is_running()) std::this_thread::yield();  // Until then, `stop` has no effect.
+  thread_ = std::jthread([this] {
+    server_->listen_after_bind();
+    has_ended_ = true;
+  });
+  // Until then, `stop` has no effect.
+  while (!server_->is_running() && !has_ended_) std::this_thread::yield();
 }
 
 EtcdPairing::~EtcdPairing() { server_->stop(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -44,6 +45,8 @@ class EtcdPairing {
               std::filesystem::path record_path);
   ~EtcdPairing();
 
+  // The library closes the port for good if `accept` fails, so the caller then makes a new object.
+  [[nodiscard]] bool IsListening() const { return !has_ended_; }
   [[nodiscard]] bool HasPartner();
   // Returns a member that is down, has data, or has not been allowed to create a cluster.
   [[nodiscard]] std::optional<int> FindUnreadyPeer(const Deployment& deployment) const;
@@ -61,6 +64,7 @@ class EtcdPairing {
   std::mutex mutex_;
   NewMemberRecord record_;
   std::unique_ptr<httplib::SSLServer> server_;
+  std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };
 

@@ -61,7 +61,20 @@ std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
   std::erase_if(addresses, [&](const TcpAddress& address) {
     return IsUnrelatedEtcdPort(address, credentials_directory);
   });
-  if (addresses.empty()) return std::nullopt;
+  if (addresses.empty()) {
+    // Members on several hosts create a cluster only together, but these would need no other host.
+    if (may_create_cluster && deployment.GetLocalEtcdMembers().size() == kEtcdMemberCount) {
+      const std::optional<int> host =
+          FindEstablishedHost(config, deployment, credentials_directory);
+      Require<Error>(
+          !host,
+          "host {} runs nodes of a cluster with these credentials, so the cluster exists. "
+          "Start the hosts of its etcd members, and repeat this command without --create; "
+          "if no member has its data, first run `hulmesh down --remove` on all hosts",
+          deployment.GetHostName(host.value_or(0)));
+    }
+    return std::nullopt;
+  }
   if (auto running_config = check_host(addresses)) return running_config;
   Require<Error>(
       !may_create_cluster,

@@ -19,7 +19,8 @@ void RequireRunningEtcdMember(const Deployment& deployment, Duration timeout);
 
 // For a new state directory: calls CheckNewHost, and returns its result, or std::nullopt if etcd
 // has no quorum, as while a cluster is being created. With `may_create_cluster`, throws Error if a
-// member without a quorum runs on a host that the host file does not mark.
+// member without a quorum runs on a host that the host file does not mark, or if this host would
+// create an etcd by itself beside the nodes of an existing cluster.
 [[nodiscard]] std::optional<ClusterConfig> FindRunningCluster(
     const ClusterConfig& config, const std::filesystem::path& credentials_directory,
     bool may_create_cluster, Deployment& deployment);

@@ -198,6 +198,13 @@ std::vector<HostEntry> ParseHostFile(std::string_view text, std::string_view loc
     std::string name;
     words >> name;
     try {
+      // Any other word is invalid, or loses nothing, if a comment cuts it off.
+      const std::size_t last_word = line.text.find_last_of(" \t") + 1;
+      Require(
+          line.comment.empty() || !line.text.substr(last_word).starts_with("rack="),
+          "'#' starts a comment, and cannot be part of the name in '{}#'; rename the rack, or put "
+          "a space before the comment",
+          line.text.substr(last_word));
       HostEntry host = ParseHost(name, words, local_name.empty() || name == local_name);
       for (const HostEntry& other : hosts) {
         Require(other.name != host.name, "host '{}' is listed twice", name);

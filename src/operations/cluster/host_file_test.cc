@@ -37,6 +37,12 @@ TEST(HostFileTest, RacksMustBeNamedForAllHostsWithMachinesOrForNone) {
   EXPECT_THROW(std::ignore = AssignRacks(hosts, Indexes{0, 3}), InvalidArgument);
 }
 
+TEST(HostFileTest, RackNameThatACommentCutsOffIsRefused) {  // OP1045
+  EXPECT_THROW(std::ignore = ParseHostFile("a 127.0.0.1 rack=R#1 etcd\n"), InvalidArgument);
+  EXPECT_EQ(ParseHostFile("a 127.0.0.1 rack=R #1\n").at(0).rack, "R");
+  EXPECT_TRUE(ParseHostFile("a 127.0.0.1 rack=R etcd#1\n").at(0).runs_etcd);
+}
+
 TEST(HostFileTest, EightHostsGetTheOctants) {
   const Topology topology = MakeTorus({8, 8, 8});
   const auto host_indexes = AssignMachines(MakeHosts(8), topology);

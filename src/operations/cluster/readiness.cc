@@ -16,6 +16,7 @@
 #include "operations/cluster/process.h"
 #include "operations/deployment/deployment.h"
 #include "operations/etcd/etcd_integrity.h"
+#include "operations/etcd/etcd_log_header.h"
 #include "operations/etcd/etcd_membership.h"
 #include "operations/etcd/port_probe.h"
 
@@ -64,20 +65,23 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
                      status.is_serving, status.has_all_links);
 }
 
-// Returns whether a peer lists `member` on another host. That needs no quorum, and may be outdated.
-bool IsListedOnOtherHost(const StateDirectory& state_directory, Deployment deployment, int member) {
+// Returns whether a peer lists a successor of `member` on another host, whose address this host may
+// not know. That needs no quorum, and may be outdated.
+bool IsListedOnOtherHost(const StateDirectory& state_directory, const Deployment& deployment,
+                         int member) {
   if (!std::filesystem::exists(GetMemberIdentityPath(state_directory, member))) return false;
-  for (const auto& [peer, entries] : ReadPeerMemberLists(state_directory, deployment, member)) {
-    const std::optional<EtcdMemberEntry> entry = FindEtcdMember(entries, member);
-    for (int host = 0; entry && host < std::ssize(deployment.host_ips); ++host) {
-      deployment.etcd_host_indexes[member] = host;
-      if (host != deployment.local_host_index &&
-          entry->peer_url == MakePeerUrl(state_directory, deployment, member)) {
-        return true;
-      }
-    }
+  std::string own_id;  // With it, another URL is this host's previous address.
+  try {
+    own_id = ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).member_id;
+  } catch (const IoError&) {
+    // The log is corrupt, so only the URL decides.
   }
-  return false;
+  return std::ranges::any_of(
+      ReadPeerMemberLists(state_directory, deployment, member), [&](const auto& peer_and_list) {
+        const std::optional<EtcdMemberEntry> entry = FindEtcdMember(peer_and_list.second, member);
+        return entry && entry->id != own_id &&
+               entry->peer_url != MakePeerUrl(state_directory, deployment, member);
+      });
 }
 
 std::string DescribeEtcdExit(const StateDirectory& state_directory, int member,
@@ -258,7 +262,8 @@ bool WaitUntilAnyNodeServes(const StateDirectory& state_directory, Duration time
 }
 
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
-                           Duration grace_period, const std::filesystem::path& executable) {
+                           Duration grace_period, std::vector<int> joining_members,
+                           const std::filesystem::path& executable) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const Time deadline = ReadClock() + timeout;
   Time grace_deadline = kNever;
@@ -268,11 +273,16 @@ Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeo
     const Deployment deployment = LoadDeployment(state_directory);
     const ProcessList processes = ListLocalProcesses(config, deployment);
     Readiness readiness = CheckNodes(state_directory, config, deployment, probe);
-    if (processes.machines.empty()) return readiness;  // The hosts with machines wait for etcd.
     if (readiness.has_miswired_cable && (readiness.is_host_serving || ReadClock() >= deadline)) {
       return readiness;
     }
-    if (readiness.deficit.empty()) {
+    if (processes.machines.empty()) {
+      std::erase_if(joining_members,
+                    [&](int member) { return !deployment.IsLocalEtcdMember(member); });
+      readiness.deficit = DescribeUnhealthyEtcd(ReadEtcdHealth(state_directory, joining_members));
+      if (readiness.deficit.empty()) return readiness;
+      readiness.is_host_serving = false;
+    } else if (readiness.deficit.empty()) {
       readiness.deficit =
           DescribeUnhealthyEtcd(ReadEtcdHealth(state_directory, processes.etcd_members));
       if (readiness.deficit.empty()) return readiness;

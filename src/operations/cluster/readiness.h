@@ -25,10 +25,10 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
 // serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, when
 // this host has served for `grace_period`, or when it serves with a miswired cable. Throws Error if
 // a process of this host ends. With `executable`, it starts the members that turn out to belong
-// here.
+// here. A host without machines waits only for `joining_members`, since the others may start later.
 [[nodiscard]] Readiness WaitUntilServing(
     const StateDirectory& state_directory, Duration timeout, Duration grace_period,
-    const std::filesystem::path& executable = "/proc/self/exe");
+    std::vector<int> joining_members, const std::filesystem::path& executable = "/proc/self/exe");
 
 // For a cluster of one host. Returns false at once if no node or no quorum of etcd runs.
 [[nodiscard]] bool WaitUntilAnyNodeServes(const StateDirectory& state_directory, Duration timeout);

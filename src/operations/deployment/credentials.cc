@@ -64,6 +64,8 @@ void SignCertificate(const Certificate& certificate, const Certificate& issuer, 
 Certificate CreateHostCertificate(const Key& key, const std::string& names,
                                   const Certificate& authority, const Key& authority_key) {
   Certificate certificate = StartCertificate("Hulmesh cluster", key);
+  // A member issues its own at each start, at which the host's clock may still be far ahead.
+  CheckOpenSsl(X509_set1_notBefore(certificate.get(), X509_get0_notBefore(authority.get())) == 1);
   AddExtension(certificate, NID_key_usage, "critical,digitalSignature");
   AddExtension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
   // etcd checks a peer's source address, which is 127.0.0.1 for any loopback destination.

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "operations/etcd/deployment_records.h"
 #include "operations/etcd/etcd_membership.h"
+#include "operations/etcd/port_probe.h"
 #include "operations/etcd/settings_record.h"
 
 namespace hulmesh {
@@ -204,7 +205,10 @@ bool DeploymentWatcher::ClaimPoll(bool is_due) {
         std::min(kMaxPollInterval, kPollIntervalPerHost * std::ssize(deployment_.host_ips));
     const Duration age =
         std::chrono::abs(fs::file_time_type::clock::now() - fs::last_write_time(path));
-    if (poller != machine_) gateway_.reset();
+    if (poller != machine_) {
+      gateway_.reset();
+      announcements_.Close();
+    }
     if (poller == machine_ ? age < interval && !is_due
                            : age < interval + EtcdConnection::kTransferTimeout) {
       return false;
@@ -218,15 +222,20 @@ bool DeploymentWatcher::ClaimPoll(bool is_due) {
 }
 
 void DeploymentWatcher::PollEtcd() {
+  const int first_host =
+      std::exchange(next_searched_host_, (next_searched_host_ + kSearchedHostsPerPoll) %
+                                             static_cast<int>(deployment_.host_ips.size()));
+  AnnounceEtcdHost(deployment_, first_host, kSearchedHostsPerPoll);
   std::string version;
   try {
     version = ReadDeploymentVersion(GetGateway());
   } catch (const IoError&) {
     // The status reports an etcd that is down. Its hosts may also have restarted with new
     // addresses since this one resolved their names.
-    SearchForMovedMembers();
+    SearchForMovedMembers(first_host);
     return ResolveEtcdHosts();
   }
+  announcements_.Close();
   if (has_served_ && deployment_.etcd_cluster_id.empty()) {
     UpdateDeployment(state_directory_, [&](Deployment& deployment) {
       if (deployment.etcd_cluster_id.empty() && deployment.GetLocalEtcdMembers().empty())
@@ -254,11 +263,11 @@ void DeploymentWatcher::PollEtcd() {
 }
 
 // The members may have moved while this host was down.
-void DeploymentWatcher::SearchForMovedMembers() {
+void DeploymentWatcher::SearchForMovedMembers(int first_host) {
   std::vector<TcpAddress> addresses =
-      FindMovedEtcdMembers(deployment_, next_searched_host_, kSearchedHostsPerPoll);
-  next_searched_host_ =
-      (next_searched_host_ + kSearchedHostsPerPoll) % static_cast<int>(deployment_.host_ips.size());
+      FindMovedEtcdMembers(deployment_, first_host, kSearchedHostsPerPoll);
+  std::ranges::copy(ListOpenPorts(announcements_.ReceiveAddresses(deployment_)),
+                    std::back_inserter(addresses));
   if (addresses.empty()) return;
   std::ranges::copy(ListEtcdAddresses(deployment_), std::back_inserter(addresses));
   gateway_.emplace(addresses, state_directory_.GetCredentialsDirectory(),

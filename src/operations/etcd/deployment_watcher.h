@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "operations/etcd/etcd_gateway.h"
+#include "operations/etcd/member_announcer.h"
 
 namespace hulmesh {
 
@@ -53,7 +54,7 @@ class DeploymentWatcher {
   // before its interval has passed.
   [[nodiscard]] bool ClaimPoll(bool is_due);
   void PollEtcd();
-  void SearchForMovedMembers();
+  void SearchForMovedMembers(int first_host);
   void ResolveEtcdHosts();
   void SynchronizeRecords();
 
@@ -68,7 +69,8 @@ class DeploymentWatcher {
   std::string version_;                 // Of the records that the file has.
   std::vector<std::string> peer_urls_;  // Of this host's members, as etcd has them.
   bool has_published_settings_ = false;
-  int next_searched_host_ = 0;
+  int next_searched_host_ = 0;              // Or the next one that gets an announcement.
+  EtcdAnnouncementListener announcements_;  // Open while this node polls and etcd does not answer.
   std::string latest_error_;
 
   std::mutex mutex_;

@@ -1,17 +1,20 @@
 #include "operations/etcd/predecessor_probe.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "io/poll_set.h"
 #include "io/retry.h"
 #include "net/link/link_connector.h"
+#include "operations/etcd/etcd_connection.h"
 #include "operations/etcd/port_probe.h"
 #include "operations/etcd/tls_stream.h"
 
 namespace hulmesh {
 namespace {
 
-std::optional<Bytes> RequestGreeting(const TcpAddress& address, const LinkKey& key) {
+std::optional<Bytes> RequestGreeting(const TcpAddress& address, const LinkKey& key,
+                                     Duration timeout = kConnectionTimeout) {
   const Bytes probe = MakeProbeGreeting(key);
   Bytes reply(probe.size());
   PlainStream stream(ConnectToTcpSocket(address));
@@ -23,8 +26,7 @@ std::optional<Bytes> RequestGreeting(const TcpAddress& address, const LinkKey& k
     return received_bytes == reply.size();
   };
   try {
-    return RetryUntil(ReadClock() + kConnectionTimeout, transfer_bytes) ? std::optional(reply)
-                                                                        : std::nullopt;
+    return RetryUntil(ReadClock() + timeout, transfer_bytes) ? std::optional(reply) : std::nullopt;
   } catch (const IoError&) {
     return std::nullopt;
   }
@@ -40,10 +42,27 @@ bool IsUdpPortClosed(const TcpAddress& address) {
 
 // Without a wiring file, a node also has its heartbeat socket at `address`, even while it is
 // paused.
-bool IsUnrelatedNodePort(const TcpAddress& address, std::span<const LinkKey> keys, bool is_wired) {
-  if (const std::optional<Bytes> reply = RequestGreeting(address, keys.front()))
-    return !IsGreetingOfCluster(*reply, keys);
-  return !is_wired && IsUdpPortClosed(address);
+bool IsUnrelatedNodePort(const TcpAddress& address, std::span<const LinkKey> keys,
+                         const Deployment& deployment) {
+  const std::optional<Bytes> reply = RequestGreeting(address, keys.front());
+  if (!reply) return deployment.link_ips.empty() && IsUdpPortClosed(address);
+  const std::uint64_t own_id = ComputeDeploymentId(deployment);
+  const std::uint64_t peer_id = ParseGreetingDeploymentId(*reply);
+  return !IsGreetingOfCluster(*reply, keys) || (own_id != 0 && peer_id != 0 && peer_id != own_id);
+}
+
+// Another cluster may have the same credentials. A member names its cluster without a quorum.
+bool IsMemberOfOtherCluster(const Deployment& deployment, int member,
+                            const std::filesystem::path& credentials_directory) {
+  if (deployment.etcd_cluster_id.empty()) return false;
+  try {
+    return EtcdConnection(deployment.GetEtcdClientAddress(member), credentials_directory)
+               .Post("/v3/cluster/member/list", "{}")
+               .at("header")
+               .at("cluster_id") != deployment.etcd_cluster_id;
+  } catch (const IoError&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -68,21 +87,46 @@ bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
                           const std::filesystem::path& credentials_directory,
                           const std::string& ip) {
   deployment.host_ips[deployment.local_host_index] = ip;
-  std::vector<TcpAddress> etcd_addresses;
-  for (const int member : deployment.GetLocalEtcdMembers()) {
-    etcd_addresses.push_back(deployment.GetEtcdPeerAddress(member));
-  }
-  std::vector<TcpAddress> addresses = etcd_addresses;
+  const std::vector<int> members = deployment.GetLocalEtcdMembers();
+  std::vector<TcpAddress> addresses;  // The members' come first.
+  for (const int member : members) addresses.push_back(deployment.GetEtcdPeerAddress(member));
   for (const MachineId machine : deployment.GetLocalMachines(config)) {
     addresses.push_back(deployment.GetNodeAddress(config, machine));
   }
   const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(credentials_directory);
   return !std::ranges::all_of(
       ListOpenPorts(addresses, kAbsenceTimeout), [&](const TcpAddress& address) {
-        return std::ranges::count(etcd_addresses, address) != 0
-                   ? IsUnrelatedEtcdPort(address, credentials_directory)
-                   : IsUnrelatedNodePort(address, keys, !deployment.link_ips.empty());
+        const std::size_t index = std::ranges::find(addresses, address) - addresses.begin();
+        if (index >= members.size()) return IsUnrelatedNodePort(address, keys, deployment);
+        return IsUnrelatedEtcdPort(address, credentials_directory) ||
+               IsMemberOfOtherCluster(deployment, members[index], credentials_directory);
       });
+}
+
+std::optional<int> FindEstablishedHost(const ClusterConfig& config, const Deployment& deployment,
+                                       const std::filesystem::path& credentials_directory) {
+  constexpr std::size_t kMaxProbeCount = 4;  // A paused node takes kAbsenceTimeout.
+  std::vector<int> hosts;
+  std::vector<TcpAddress> addresses;  // Of the first machine of each of `hosts`.
+  for (MachineId machine = 0; machine < config.GetMachineCount(); ++machine) {
+    const int host = GetHostIndex(config, machine);
+    if (host == deployment.local_host_index || deployment.host_ips[host].empty() ||
+        std::ranges::count(hosts, host) > 0) {
+      continue;
+    }
+    hosts.push_back(host);
+    addresses.push_back(deployment.GetNodeAddress(config, machine));
+  }
+  const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(credentials_directory);
+  for (const TcpAddress& address : ListOpenPorts(addresses, kConnectionTimeout, kMaxProbeCount)) {
+    const std::optional<Bytes> reply = RequestGreeting(address, keys.front(), kAbsenceTimeout);
+    if (!reply || !IsGreetingOfCluster(*reply, keys)) continue;
+    if (const std::uint64_t id = ParseGreetingDeploymentId(*reply);
+        id != 0 && id != kSingleHostDeploymentId) {
+      return hosts[std::ranges::find(addresses, address) - addresses.begin()];
+    }
+  }
+  return std::nullopt;
 }
 
 bool IsNodeRunningWithConfig(const ClusterConfig& config, Deployment deployment,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "operations/deployment/deployment.h"
@@ -17,6 +18,12 @@ namespace hulmesh {
 [[nodiscard]] bool IsPredecessorRunning(const ClusterConfig& config, Deployment deployment,
                                         const std::filesystem::path& credentials_directory,
                                         const std::string& ip);
+
+// Returns another host on which a node with the credentials runs that has reached a quorum of etcd.
+// The process must ignore SIGPIPE.
+[[nodiscard]] std::optional<int> FindEstablishedHost(
+    const ClusterConfig& config, const Deployment& deployment,
+    const std::filesystem::path& credentials_directory);
 
 // Returns whether the node of `machine` answers, and was started with `config`. The process must
 // ignore SIGPIPE.
