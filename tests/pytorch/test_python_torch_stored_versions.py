@@ -184,3 +184,23 @@ def test_process_with_a_version_of_an_earlier_launch_disconnects_no_other(tmp_pa
     monkeypatch.setenv("HULMESH_LAUNCH_ID", "rollback")
     with start_model_cluster(2, make_row(range(8), range(8))) as cluster:
         run_model_ranks(cluster, check_rank, **options)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="CN1167: it waits for its timeout", run=False)
+def test_process_that_is_left_out_of_an_update_learns_so_without_the_next_one():
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+        else:
+            scale_experts(model, -2)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("restart", machine=2)
+            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
+            with pytest.raises(hulmesh.IterationFailed) as error:
+                scale_experts(model, -2)
+            assert error.value.next_index == 1
+
+    with start_model_cluster(3, make_row(range(4), range(4, 8), range(8))) as cluster:
+        run_model_ranks(cluster, check_rank, create_models(3), timeout=30)
