@@ -12,9 +12,23 @@ from typing import Any
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
+from hulmesh.transformers._call_once import call_once
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._stale_optimizers import list_parameter_ids
 from hulmesh.transformers._weights import ExpertKey
+
+_open_changes: set["ExpertChanges"] = set()
+
+
+@call_once
+def _register_step_hook() -> None:
+    """The hook stays, since its removal would make another thread's running step raise."""
+
+    def record_step(optimizer: Any, *arguments: object) -> None:
+        for each in list(_open_changes):
+            each._record_step(optimizer)
+
+    register_optimizer_step_post_hook(torch.compiler.disable(record_step))
 
 
 def _compute_checksum(tensor: torch.Tensor) -> torch.Tensor:
@@ -39,10 +53,11 @@ class ExpertChanges:
             for key, weights in experts.store.served.items()
             for name, tensor in weights.items()
         }
-        self._hook = register_optimizer_step_post_hook(self._record_step)
+        _register_step_hook()
+        _open_changes.add(self)
 
     def close(self) -> None:
-        self._hook.remove()
+        _open_changes.discard(self)
 
     def record_training_pass(self, has_trainable_experts: bool) -> None:
         self.awaits_step = self._accepts_steps = has_trainable_experts
@@ -76,8 +91,7 @@ class ExpertChanges:
         experts = self._experts.get_parameters().items()
         return [((key, name), each) for key, weights in experts for name, each in weights.items()]
 
-    @torch.compiler.disable
-    def _record_step(self, optimizer: Any, *arguments: object) -> None:
+    def _record_step(self, optimizer: Any) -> None:
         ids = set(list_parameter_ids(optimizer)) if self._accepts_steps else set()
         for key, parameter in self._list_parameters() if ids else ():
             if id(parameter) in ids:
