@@ -14,6 +14,8 @@ The options were compared by reasoning; only the chosen ones were built.
 | Keep a list of retiring placements | It has no bound |
 | **Pin the retiring experts when a repair is prepared** | Chosen. The required experts only grow until the next Retire, whose condition is unchanged: no call uses an earlier version. The slots bound them |
 
+A wrong guess was that the workers needed no change: `placement_fn` may free what it is not told about ([PL1060](bugs/PL1060-repair-replaces-weights-in-use.md)).
+
 Only a repair overlaps, or searches would fill the slots that it needs. A repair is a change that lowers the number of experts without a serving host, counted for the cluster and for each model and two-call job.
 
 ## A load

@@ -21,6 +21,8 @@ If the workers have no free slot, the command needs two placement changes. When 
 The reversal needs loads too. If a full worker can load nothing, it cannot regain the replica that it had to drop before its first load, and nothing shows that earlier.
 The machines then stay drained, the message says that a part of the placement is in use, and `undrain` restores the earlier one once loads work.
 
+No order of the changes avoids that. Take a cluster whose loads work and one whose loads fail, both with full workers. They look alike until the first load, which needs a slot, and so a drop. Only refusing both drains would keep the second unchanged.
+
 ## Cost
 
 A command can end up to 10 s after its `--timeout`.

@@ -15,14 +15,18 @@ After `undrain` the machine returned, the worker got `ClientRejected`, and all t
 
 ## Fix
 
-The rows to restore omit each redundant replica that the recorded worker of an absent, undrained machine lacks. Other workers replace it if they can load it.
+`undrain` omits each replica that the recorded worker of a dead, undrained machine lacks, after it has given those experts other hosts.
+The first fix omitted them before that, and so had to keep an expert's only replica.
 
 ## Cost
 
-If the dead machine returns with such a worker before `undrain`, the command refuses, and all tokens are still served.
-The machine returns without these replicas. An expert that has no other host in the rows stays in them, so its worker can still be rejected, as documented.
-So can one whose machine dies after `undrain` has read the rows, or has returned without the worker by then.
+If the dead machine returns with such a worker before `undrain`, the command refuses, and all tokens are still served. The machine returns without these replicas.
+
+## What remains
+
+The worker is still rejected, as documented, if its machine dies during the last change of `undrain`, or has returned without the worker by then.
+The second looks like a worker that was stopped to start again with the restored experts, for which `undrain` must restore them.
 
 ## Test
 
-`test_undrain_gives_a_dead_machine_no_replica_that_its_worker_lacks` in `tests/placement/test_static_workers.py`.
+`test_undrain_gives_a_dead_machine_no_replica_that_its_worker_lacks` and `test_worker_is_rejected_if_its_absent_machine_has_got_other_experts` in `tests/placement/test_static_workers.py`.

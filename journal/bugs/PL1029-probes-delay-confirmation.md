@@ -1,4 +1,4 @@
-# PL1029: after a node's restart, healthy experts wait for the probes of failing ones
+# PL1029, PL1061: after a node's restart, healthy experts wait for the probes of failing ones
 
 ## Found by
 
@@ -6,7 +6,7 @@ Independent testing of the fix of PL881, which caused it, on real processes.
 
 ## Symptom
 
-Twelve failing replicas took a second each to raise. After the node's restart, the rank's other experts were refused for 12 s.
+Twelve failing replicas took a second each to raise. After the node's restart, the rank's other experts were refused for 12 s. In any placement change, their steps timed out.
 
 ## Cause
 

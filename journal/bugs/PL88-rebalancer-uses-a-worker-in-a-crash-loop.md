@@ -19,8 +19,10 @@ A search ignores these backoffs if more than half of its hosts have one: two res
 
 ## Cost
 
-After such a loop, its slots stay unused for 10 s to an hour. A new root counts anew, and the second crash still refuses tokens.
+After such a loop, its slots stay unused for 10 s to an hour. Every machine counts the crashes, so only a root that has itself restarted lacks them.
+
+The second crash still refuses tokens. Until then, a crash loop looks like a single restart, after which a host must get experts again, and its period has no bound. `--min-replicas 2` prevents those refusals.
 
 ## Test
 
-`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the two tests after it in `src/control/rebalancer/rebalancer_test.cc`.
+`RebalancerTest.GivesNoExpertToHostsInACrashLoopUntilItHasEnded` and the three tests after it in `src/control/rebalancer/rebalancer_test.cc`.

@@ -67,7 +67,9 @@ class Drainer {
         options_.keeps_placement ? MachineSet() : machines_ & status_.drained;
     PlacementRows rows;
     if (!restored_machines.IsEmpty()) {
-      rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
+      PlacementReply reply = requests_.GetPlacement(limits_, /*is_before_drain=*/true);
+      rows = std::move(reply.rows);
+      unloadable_replicas_ = std::move(reply.unloadable_replicas);
       RestorePlacement(rows);
     } else {
       requests_.SetStoppable(machines_, false, limits_);
@@ -397,12 +399,8 @@ class Drainer {
     std::erase_if(state.status.failing_replicas.replicas, [&](const Replica& replica) {
       return !replica.IsIn(current) && !state.disproved_hosts.Contains(replica.machine);
     });
-    // `rows` omit the replicas that the workers of these machines lack.
-    const MachineSet absent_machines =
-        state.assigned_machines - state.status.members - state.basis.drained;
     if (const MachineSet lost_hosts = ListHosts(rows) - (state.serving_hosts - drained);
-        !lost_hosts.IsEmpty() || !absent_machines.IsEmpty() ||
-        !state.status.failing_replicas.IsEmpty()) {
+        !lost_hosts.IsEmpty() || !state.status.failing_replicas.IsEmpty()) {
       PlacementRows repaired_rows = RepairRows(rows, state, drained);
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);
@@ -412,7 +410,11 @@ class Drainer {
     for (const MachineId machine : (restored_machines - drained).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
-    return restored_rows;
+    // The worker of a dead machine would be rejected for these when it returns.
+    ReplicaSet omitted_replicas = unloadable_replicas_;
+    std::erase_if(omitted_replicas.replicas,
+                  [&](const Replica& each) { return state.status.members.Contains(each.machine); });
+    return RemoveRedundantReplicas(state.config, std::move(restored_rows), omitted_replicas);
   }
 
   void WaitUntil(const std::string& description, const std::function<bool()>& condition) {
@@ -433,7 +435,8 @@ class Drainer {
   ClusterStatus status_;
   MachineSet machines_;
   std::optional<int> host_index_;
-  bool needs_second_pass_ = false;  // Of an undrain.
+  ReplicaSet unloadable_replicas_;  // These two are an undrain's.
+  bool needs_second_pass_ = false;
 };
 
 std::shared_ptr<DrainOptions> AddDrainOptions(CLI::App& command) {

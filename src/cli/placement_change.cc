@@ -311,6 +311,16 @@ PlacementRows KeepServingReplicas(const ClusterConfig& config, PlacementRows row
   return MakePlacementRows(layers, config.GetMachineCount());
 }
 
+PlacementRows RemoveRedundantReplicas(const ClusterConfig& config, PlacementRows rows,
+                                      const ReplicaSet& replicas) {
+  if (replicas.IsEmpty()) return rows;
+  std::vector<HostLists> layers = ListLayers(config, rows, config.layer_count);
+  for (const auto [layer, expert, machine] : replicas.replicas) {
+    if (layers[layer][expert].size() > 1) std::erase(layers[layer][expert], machine);
+  }
+  return MakePlacementRows(layers, config.GetMachineCount());
+}
+
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
                       const std::function<PlacementRows(PlacementState&)>& compute_rows,

@@ -57,6 +57,10 @@ struct PlacementState {
                                                 const std::vector<HostGroup>& groups,
                                                 const ReplicaSet& failing_replicas);
 
+// Returns `rows` without those of `replicas` whose experts have another host.
+[[nodiscard]] PlacementRows RemoveRedundantReplicas(const ClusterConfig& config, PlacementRows rows,
+                                                    const ReplicaSet& replicas);
+
 // A change has failed, and the earlier ones of the same InstallPlacement could not be reverted.
 class PlacementNotRestored : public Error {
  public:

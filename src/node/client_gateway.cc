@@ -143,10 +143,13 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case PlacementRequest::kType: {
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
       const PlacementTable& table = state_.registry.placements;
-      PlacementRows rows = is_before_drain
-                               ? state_.registry.static_experts.ComputeRowsToRestore(
-                                     table, state_.registry.workers, state_.registry.members)
-                               : table.GetCurrent().placement->GetRows();
+      PlacementRows rows =
+          is_before_drain ? table.GetRowsBeforeDrain() : table.GetCurrent().placement->GetRows();
+      ReplicaSet unloadable_replicas;
+      if (is_before_drain) {
+        unloadable_replicas = state_.registry.static_experts.ListUnloadableReplicas(
+            table, state_.registry.workers, state_.config.layer_count);
+      }
       return clients_.SendMessage(
           connection, PlacementReply{request_id,
                                      std::move(rows),
@@ -155,7 +158,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
                                      ListModelGroups(state_),
                                      state_.registry.workers.GetAssignedMachines(),
                                      state_.GetAbsentMachines(),
-                                     state_.registry.setting_overrides});
+                                     state_.registry.setting_overrides,
+                                     std::move(unloadable_replicas)});
     }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));

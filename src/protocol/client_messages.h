@@ -461,7 +461,7 @@ struct LoadExperts {
   std::vector<std::vector<ExpertId>> experts;  // One row, or one per layer; each ascending.
   // Those of them that are in the prepared placement. No row if none is prepared.
   std::vector<std::vector<ExpertId>> prepared_experts;
-  // Those of them that only the prepared or the retiring placement has. If their load fails,
+  // Those of them that the placement in use lacks. If their load fails,
   // another request follows without them.
   std::vector<std::vector<ExpertId>> transient_experts;
   // Failing replicas whose experts lose another host in the prepared placement.
@@ -581,7 +581,7 @@ struct StatusReply {
 struct PlacementRequest {
   static constexpr auto kType = ClientMessageType::kPlacementRequest;
   std::uint64_t request_id = 0;
-  bool is_before_drain = false;  // Instead, StaticExpertTable::ComputeRowsToRestore.
+  bool is_before_drain = false;  // Instead, PlacementTable::GetRowsBeforeDrain.
   HULMESH_FIELDS(request_id, is_before_drain)
 };
 
@@ -607,8 +607,9 @@ struct PlacementReply {
   MachineSet assigned_machines;         // Those that have, or have had, a worker.
   MachineSet absent_machines;           // Both as in ClusterStatus.
   SettingOverrides setting_overrides;
-  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups, assigned_machines,
-                 absent_machines, setting_overrides)
+  ReplicaSet unloadable_replicas;  // With `is_before_drain`; see StaticExpertTable.
+  HULMESH_FIELDS(request_id, rows, basis, unloadable_replicas, slot_limits, model_groups,
+                 assigned_machines, absent_machines, setting_overrides)
 };
 
 // Answered with a RequestReply once the placement is in use, or is certain not to be installed.

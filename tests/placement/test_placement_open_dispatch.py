@@ -255,3 +255,23 @@ def test_repair_does_not_wait_for_a_blocked_load(run_hulmesh):  # PL81
         finally:
             may_load.set()
         drain.result()
+
+
+def test_repair_names_the_experts_of_an_open_handle_to_placement_fn(run_hulmesh):  # PL1060
+    latest_experts = {}
+    options = {
+        "expert_fn": run_scaling_expert,
+        "placement_fn": lambda rank, experts: latest_experts.update({rank: set(experts[0])}),
+    }
+    flags = {"experts": 4, "top_k": 2, "layers": 1, "expert_mode": "client", "allow_faults": True}
+    with (
+        start_small_cluster("2x2x1", placement=[0, 1, 2, 3], **flags) as cluster,
+        cluster.connect(**options) as worker,
+    ):
+        handle = worker.dispatch({0: make_batches(worker, 30)[0]}, allow_refused=True)
+        worker.apply_placement([[1, 0, 2, 3]])
+        cluster.inject_fault("kill", machine=3)
+        wait_for_member_count(cluster, 3)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        combine_slot_terms(worker, handle)
+        assert latest_experts[0] >= {0, 1} and latest_experts[1] >= {0, 1}

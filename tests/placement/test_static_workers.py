@@ -132,7 +132,7 @@ def test_undrain_keeps_replicas_that_were_added_for_another_drained_machine(clus
 
 def test_worker_is_rejected_if_its_absent_machine_has_got_other_experts(cluster, run_command):
     with connect_other_workers(cluster) as client:
-        # Only machine 0 has experts 0 and 1, so `undrain` cannot omit them.
+        # Only machine 0 has experts 0 and 1.
         client.apply_placement([[0, 1, 3, *OTHER_SLOTS[1:-1], 2]])
         run_command("drain", 3)
         client.apply_placement([[7, -1, *OTHER_SLOTS]])
@@ -141,6 +141,9 @@ def test_worker_is_rejected_if_its_absent_machine_has_got_other_experts(cluster,
             wait_for_member_count(cluster, 7)
             wait_until(lambda: not cluster.get_status()["absent_workers"])
             run_command("undrain", 3)
+            assert list_expert_sets(client)[0] <= {7}  # OP97
+            check_tokens(cluster)
+            client.apply_placement([INITIAL_SLOTS])
             assert list(list_hosted_experts(client, 0)) == [0, 1]
             cluster.inject_fault("restart", machine=0)
             with pytest.raises(hulmesh.ClientRejected, match="rank=0 has got other experts"):

@@ -100,10 +100,14 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
 
   // Such a worker has loaded the initial placement by itself.
   if (!request.is_initial_placement && (HasExperts(added) || !request.prepared_experts.empty())) {
-    const bool lacks_current_experts =
-        HasExperts(SubtractExperts(added, ExpandRows(request.prepared_experts, layer_count)));
+    // The callback may free all but these and the current experts, and an open handle may use the
+    // other transient ones.
+    const PlacementMap needed = CombineExperts(
+        added, ExpandRows(request.transient_experts, layer_count), std::ranges::set_union);
+    const bool needs_further_experts =
+        !IncludesExperts(ExpandRows(request.prepared_experts, layer_count), needed);
     std::string error = RunPlacementCallback(
-        rank_index, lacks_current_experts ? request.experts : request.prepared_experts,
+        rank_index, needs_further_experts ? request.experts : request.prepared_experts,
         is_failure_reported);
     if (!error.empty()) return error;
   }

@@ -78,6 +78,8 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
   if (outcome.failure) busy_workers_after_failure_.emplace();
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
   layers_[outcome.layer].AddStep(outcome.totals.token_count);
+  // Every machine counts the crashes, so that a new root knows them.
+  if (state_.IsServing()) live_hosts_ = GetLiveHosts();
   if (!state_.IsRoot()) return;
   UpdateHosts();
   if (speeds_.AddStep(EstimateComputeSpeeds(state_.compute_loads))) {
@@ -88,7 +90,7 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
 
 void Rebalancer::UpdateHosts() {
   may_have_work_ = true;
-  live_hosts_ = (state_.view.members - state_.absent_workers) | state_.busy_workers;
+  live_hosts_ = GetLiveHosts();
   const PlacementVersion version = state_.registry.placements.GetCurrent().version;
   bool has_changed = std::exchange(placement_version_, version) != version;
   if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
@@ -165,7 +167,7 @@ void Rebalancer::AdvanceWork(Time now) {
   if (!state_.IsRoot()) {
     targets_.clear();
     next_search_.reset();
-    serving_hosts_ = live_hosts_ = polled_hosts_ = {};
+    serving_hosts_ = {};
     needs_repair_ = false;
   }
   UpdateCrashBackoffs(now);
@@ -289,6 +291,10 @@ void Rebalancer::DiscardTargets() {
 }
 
 MachineSet Rebalancer::GetServingHosts() const { return FindWorkingHosts(state_); }
+
+MachineSet Rebalancer::GetLiveHosts() const {
+  return (state_.view.members - state_.absent_workers) | state_.busy_workers;
+}
 
 bool Rebalancer::ExceedsBudget(int layer) const {
   const HostLists hosts = state_.registry.placements.GetCurrent().placement->ListLiveHosts(

@@ -88,6 +88,7 @@ class Rebalancer {
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 
   [[nodiscard]] MachineSet GetServingHosts() const;
+  [[nodiscard]] MachineSet GetLiveHosts() const;
   [[nodiscard]] HostLists GetHosts(int layer) const;
   [[nodiscard]] std::vector<HostGroup> ListHostGroups() const;
   // `trial_hosts` do not serve, but count as if they did.

@@ -294,6 +294,19 @@ TEST_F(RebalancerTest, GivesNoExpertToHostsInACrashLoopUntilItHasEnded) {
   EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
 }
 
+TEST_F(RebalancerTest, NewRootKnowsTheEarlierCrashes) {  // PL88
+  ClusterState& state = driver_.GetState();
+  for (const MachineId root : {1, 0}) {
+    state.record.root = root;
+    RunSkewedSteps(1, 3);
+    state.view.members = MachineSet::MakeFull(48);
+    RunSkewedSteps(3, 3);
+    state.view.members = MachineSet::MakeFull(kMachineCount);
+    RunSkewedSteps(5, 3);
+  }
+  EXPECT_EQ(CountReplicas(GetHosts()), 48);
+}
+
 TEST_F(RebalancerTest, UsesAllHostsAfterTwoRollingRestarts) {
   MachineSet& members = driver_.GetState().view.members;
   const MachineSet all_hosts = MachineSet::MakeFull(kMachineCount);

@@ -14,31 +14,28 @@ bool StaticExpertTable::LacksExpert(ClientId client, MachineId machine, const Pl
                           ListHostedExperts(std::array{&placement}, machine, machine_count));
 }
 
-PlacementRows StaticExpertTable::ComputeRowsToRestore(const PlacementTable& placements,
-                                                      const WorkerTable& workers,
-                                                      const MachineSet& members) const {
-  PlacementRows rows = placements.GetRowsBeforeDrain();
+ReplicaSet StaticExpertTable::ListUnloadableReplicas(const PlacementTable& placements,
+                                                     const WorkerTable& workers,
+                                                     int layer_count) const {
   // A worker that has started since a machine left is in `workers` only for its other ranks.
   std::set<ClientId> latest_clients;
   for (const MachineId machine : workers.GetAssignedMachines().ToVector())
     latest_clients.insert(workers.GetWorker(machine).client.id);
-  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
-    if (members.Contains(machine) || placements.drained_machines.Contains(machine) ||
-        !latest_clients.contains(workers_[machine].client))
-      continue;
-    const PlacementRows& loaded = workers_[machine].experts;
-    if (rows.size() < loaded.size()) rows = PlacementRows(loaded.size(), rows.front());
-    for (std::size_t layer = 0; layer < rows.size(); ++layer) {
-      const std::span row(rows[layer]);
-      const std::size_t slot_count = row.size() / workers_.size();
-      for (ExpertId& expert : row.subspan(machine * slot_count, slot_count)) {
-        if (!std::ranges::binary_search(loaded[layer % loaded.size()], expert) &&
-            std::ranges::count(row, expert) > 1)
-          expert = kNoExpert;
+  const std::shared_ptr<const Placement> placement = placements.BuildPlacementBeforeDrain();
+  ReplicaSet unloadable;
+  for (int layer = 0; layer < layer_count && !workers_.empty(); ++layer) {
+    for (int expert = 0; expert < placement->GetExpertCount(); ++expert) {
+      for (const MachineId host : placement->GetHosts(layer, expert)) {
+        const auto& [client, loaded] = workers_[host];
+        if (!placements.drained_machines.Contains(host) && latest_clients.contains(client) &&
+            !std::ranges::binary_search(loaded[layer % loaded.size()], expert)) {
+          unloadable.replicas.push_back(
+              {static_cast<std::uint16_t>(layer), static_cast<ExpertId>(expert), host});
+        }
       }
     }
   }
-  return rows;
+  return unloadable;
 }
 
 void StaticExpertTable::AddWorker(ClientId client, const MachineSet& machines,

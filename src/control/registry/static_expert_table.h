@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "control/registry/placement_table.h"
+#include "topology/replica_set.h"
 
 namespace hulmesh {
 
@@ -15,11 +16,11 @@ class StaticExpertTable {
   // Returns whether `placement` gives `machine` an expert that `client` lacks and cannot load.
   [[nodiscard]] bool LacksExpert(ClientId client, MachineId machine, const Placement& placement,
                                  int machine_count) const;
-  // Returns PlacementTable::GetRowsBeforeDrain, without the redundant replicas that the latest
-  // worker of an undrained machine outside `members` lacks.
-  [[nodiscard]] PlacementRows ComputeRowsToRestore(const PlacementTable& placements,
-                                                   const WorkerTable& workers,
-                                                   const MachineSet& members) const;
+  // Returns the replicas of PlacementTable::GetRowsBeforeDrain that the latest worker of an
+  // undrained machine lacks and cannot load.
+  [[nodiscard]] ReplicaSet ListUnloadableReplicas(const PlacementTable& placements,
+                                                  const WorkerTable& workers,
+                                                  int layer_count) const;
 
   void AddWorker(ClientId client, const MachineSet& machines, const PlacementTable& placements);
   // Must precede PlacementTable::SetDraining.
