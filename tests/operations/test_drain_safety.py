@@ -1,6 +1,7 @@
 """`hulmesh drain` exits with 0 only if its machines can stop."""
 
 import contextlib
+import functools
 import os
 import signal
 import subprocess
@@ -13,7 +14,10 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
+    commit_with_holders,
+    compute_expected,
     list_expert_sets,
+    make_batch,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -94,15 +98,15 @@ def test_crash_during_the_drain_makes_it_unsafe(run_hulmesh, torus, drained, kil
         client.close(wait=False)
 
 
-def commit_old_unclaimed_result(cluster):
-    """Returns a step beyond --retain-steps whose result of rank 7 no client has received."""
+def commit_unclaimed_result(cluster, seed):
+    """Returns a step whose result of rank 7 no client has received, as for commit_with_holders."""
     # The client of rank 7 stops before its step can complete.
     program = f"""
 import hulmesh, os, signal
-from python_support import make_batches
+from python_support import make_batch, make_batches
 client = hulmesh.connect({str(cluster.state_dir)!r}, [7], world=[0, 7])
 client.exchange(make_batches(client, 8))
-pending = client.submit(make_batches(client, 8))
+pending = client.submit({{7: make_batch(client.settings, 8, {seed + 1})}})
 pending.get_outputs()
 os.kill(os.getpid(), signal.SIGSTOP)
 """
@@ -115,6 +119,16 @@ os.kill(os.getpid(), signal.SIGSTOP)
                 step = client.exchange(make_batches(client, 8)).step
         finally:
             peer.kill()
+    return step, compute_expected(make_batch(client.settings, 8, seed + 1))[0], None
+
+
+def commit_old_unclaimed_result(cluster, *expected_holder_sets):
+    """Returns such a step beyond --retain-steps. Without sets, it may have any holders."""
+    commit_step = functools.partial(commit_unclaimed_result, cluster)
+    if expected_holder_sets:
+        step, *_ = commit_with_holders([cluster.state_dir], commit_step, *expected_holder_sets)
+    else:
+        step, *_ = commit_step(seed=0)
     with cluster.connect([0]) as client:
         for _ in range(20):
             client.exchange(make_batches(client, 8))
@@ -230,8 +244,8 @@ def test_drain_can_be_repeated_after_the_machines_have_stopped(run_hulmesh):
 
 def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped(run_hulmesh):
     with start_small_cluster(replicas=3, allow_faults=True) as cluster:
-        step = commit_old_unclaimed_result(cluster)
-        holder = 6  # It and machine 7 have the copies.
+        holder = 6
+        step = commit_old_unclaimed_result(cluster, {holder, 7})
         machines_directory = cluster.state_dir / "machines"
         process_ids = [
             int((machines_directory / f"{machine}/pid").read_text().split()[0])
@@ -272,7 +286,7 @@ def corrupt_stored_results(data_directory):
 
 def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt(run_hulmesh):
     with start_small_cluster(replicas=3, hidden=64, allow_faults=True) as cluster:
-        step = commit_old_unclaimed_result(cluster)
+        step = commit_old_unclaimed_result(cluster, {6, 7})
         corrupt_stored_results(cluster.state_dir / "machines/6/data")
         cluster.inject_fault("kill", machine=7)
         wait_until(lambda: cluster.get_status().get("lost_result_count"))
@@ -296,7 +310,7 @@ def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_corrupt(run_hulm
 
 def test_old_unclaimed_result_is_repaired_from_a_sole_holder_that_is_no_member():
     with start_small_cluster("9x1x1", allow_faults=True) as cluster:
-        step = commit_old_unclaimed_result(cluster)
+        step = commit_old_unclaimed_result(cluster, {6, 7}, {7, 8})
         # Its receipt may not be synced, so the crash of all its holders could make it unclaimed.
         with cluster.connect([0]) as client:
             client.release(step - 1)

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from python_support import contains_row, make_batch, start_small_cluster, wait_until
+from python_support import commit_rank_with_holders, start_small_cluster, wait_until
 
 
 @contextlib.contextmanager
@@ -36,10 +36,8 @@ def test_copy_whose_sync_has_failed_is_durable_once_it_counts(tmp_path):
     flags = {"experts": 3, "top_k": 1, "hidden": 512, "compression": "off", "allow_faults": True}
     with start_small_cluster("3x1x1", **flags) as cluster:
         directories = [cluster.state_dir / "machines" / str(index) / "data" for index in range(3)]
-        with cluster.connect([0]) as client:
-            result = client.exchange({0: make_batch(client.settings, 12)})
-        expected = result[0].output
-        [holder] = [index for index in (1, 2) if contains_row(directories[index], expected[0])]
+        step, expected, holders = commit_rank_with_holders(cluster, 0, 12, {0, 1}, {0, 2})
+        holder = max(holders)
         target = 3 - holder
 
         def wait_for_status(**fields):
@@ -64,4 +62,4 @@ def test_copy_whose_sync_has_failed_is_durable_once_it_counts(tmp_path):
                 cluster.inject_fault("restart", machine=machine, wipe=True)
             wait_for_status(member_count=3)
             with cluster.connect([]) as client:
-                np.testing.assert_array_equal(client.fetch(result.step, 0).output, expected)
+                np.testing.assert_array_equal(client.fetch(step, 0).output, expected)

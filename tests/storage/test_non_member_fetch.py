@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import make_batches, start_small_cluster, wait_until
+from python_support import commit_rank_with_holders, start_small_cluster, wait_until
 
 # On a ring of 7 machines, the results of rank 4 are on its machine and on one of the neighbors.
 HOLDERS = [3, 4, 5]
@@ -18,9 +18,7 @@ def start_ring(**flags):
 
 
 def commit_result(cluster, token_count=10):
-    with cluster.connect([4]) as client:
-        result = client.exchange(make_batches(client, token_count))
-    return result.step, result[4].output
+    return commit_rank_with_holders(cluster, 4, token_count, {3, 4}, {4, 5})[:2]
 
 
 def signal_holders(state_directories, *signal_numbers):
@@ -49,7 +47,7 @@ def wait_for_counts(cluster, lost_count):
 
 
 def test_restarted_non_member_serves_a_large_result_and_its_repair():
-    with start_ring(hidden=2048, link_rate="unlimited") as cluster:
+    with start_ring(hidden=2048, compression="off", link_rate="unlimited") as cluster:
         step, output = commit_result(cluster, 4000)
         signal_holders([cluster.state_dir] * 3, signal.SIGSTOP, signal.SIGKILL)
         wait_for_counts(cluster, lost_count=1)

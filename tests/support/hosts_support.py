@@ -1,6 +1,5 @@
 """Clusters of several hosts on loopback addresses, with one state directory a host."""
 
-import itertools
 import json
 import re
 import socket
@@ -13,8 +12,8 @@ import hulmesh
 from loopback_networks import reserve_loopback_network
 from python_support import (
     assert_results_equal,
+    commit_with_holders,
     compute_expected,
-    contains_row,
     make_batches,
     wait_until,
 )
@@ -87,27 +86,15 @@ class Hosts:
         return result.step, batches
 
     def run_step_with_holders(self, name, *expected_holder_sets):
-        """Returns a step of a host with one rank, whose holders are one of `expected_holder_sets`.
+        """Returns a step of a host with one rank, as in commit_with_holders, and its batches."""
 
-        A hedged backup can select any member, so this releases and repeats a step whose result is
-        in the logs of other machines. Each attempt has its own seed, and thus its own rows.
-        """
-        seeds = itertools.count()
-
-        def try_step():
-            step, batches = self.run_step(name, next(seeds))
+        def commit_step(seed):
+            step, batches = self.run_step(name, seed)
             [batch] = batches.values()
-            row = compute_expected(batch)[0]
-            directories = self.directory.glob("*/machines/*/data")
-            holders = {int(path.parent.name) for path in directories if contains_row(path, row)}
-            if holders in expected_holder_sets:
-                return step, batches
-            with hulmesh.connect(self.directory / name) as client:
-                client.release(step)
-            print(f"released {step=}: {holders=} is not in {expected_holder_sets=}")
-            return None
+            return step, compute_expected(batch)[0], batches
 
-        return wait_until(try_step)
+        directories = [self.directory / name, *self.directory.iterdir()]
+        return commit_with_holders(directories, commit_step, *expected_holder_sets)[:2]
 
     def assert_stored(self, step, batches):
         with hulmesh.connect(self.directory / "a") as client:

@@ -1,6 +1,7 @@
 """Inputs, experts and expected results for the tests of the Python package."""
 
 import contextlib
+import itertools
 import subprocess
 import sys
 import time
@@ -119,6 +120,40 @@ def contains_row(directory, row):
             if row.tobytes() in path.read_bytes():
                 return True
     return False
+
+
+def commit_with_holders(state_directories, commit_step, *expected_holder_sets):
+    """Returns a step, its data, and its result's holders, which are one of `expected_holder_sets`.
+
+    `commit_step(seed)` returns a step, an uncompressed row of its result that depends on the seed,
+    and any data. A hedged backup can select any member, so this releases and repeats a step whose
+    result is in the logs of other machines.
+    """
+    seeds = itertools.count()
+
+    def try_step():
+        step, row, data = commit_step(next(seeds))
+        paths = [path for root in state_directories for path in root.glob("machines/*/data")]
+        holders = {int(path.parent.name) for path in paths if contains_row(path, row)}
+        if holders in expected_holder_sets:
+            return step, data, holders
+        with hulmesh.connect(state_directories[0]) as client:
+            client.release(step)
+        print(f"released {step=}: {holders=} is not in {expected_holder_sets=}")
+        return None
+
+    return wait_until(try_step)
+
+
+def commit_rank_with_holders(cluster, rank, token_count, *expected_holder_sets):
+    """Like commit_with_holders for a step of one rank. The data is its output."""
+
+    def commit_step(seed):
+        with cluster.connect([rank]) as client:
+            result = client.exchange(make_batches(client, token_count, seed))
+        return result.step, result[rank].output[0], result[rank].output
+
+    return commit_with_holders([cluster.state_dir], commit_step, *expected_holder_sets)
 
 
 def list_hosted_experts(client, machine):
