@@ -179,6 +179,10 @@ std::span<std::uint8_t> SharedStream::GetSpace() {
           ring_bytes_ - (write_position_ - peer_read_position_)};
 }
 
+std::size_t SharedStream::GetFilledBytes() {
+  return GetSpace().size() == ring_bytes_ ? 0 : std::min(GetBacklogBytes(), ring_bytes_);
+}
+
 std::size_t SharedStream::Write(ByteView bytes) {
   const std::span<std::uint8_t> space = GetSpace();
   const std::size_t byte_count = std::min(bytes.size(), space.size());

@@ -42,6 +42,8 @@ class SharedStream {
   void Commit(std::size_t byte_count) { write_position_ += byte_count; }
   // Returns how much output there has been since the ring was last empty.
   [[nodiscard]] std::size_t GetBacklogBytes() const { return write_position_ - start_position_; }
+  // The same as of now, and up to the ring's size.
+  [[nodiscard]] std::size_t GetFilledBytes();
   // Appends as much of `bytes` as fits, and returns that count.
   [[nodiscard]] std::size_t Write(ByteView bytes);
   // A part of the output that any thread may fill, even after the stream's end.

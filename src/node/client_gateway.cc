@@ -14,7 +14,8 @@ constexpr int kMaxDemandRequestCount = 64;
 ClientGateway::ClientGateway(const ClusterState& state, ClientChannel& clients,
                              ControlPlane& control, JobService& jobs, Exchange& exchange,
                              NodeShards& shards, ResultStore& store,
-                             DemandRecorder& demand_recorder, DemandCollector& demand_collector)
+                             DemandRecorder& demand_recorder, DemandCollector& demand_collector,
+                             MemoryAdmission& memory, PlacementAdmission& placement_admission)
     : state_(state),
       clients_(clients),
       control_(control),
@@ -23,19 +24,23 @@ ClientGateway::ClientGateway(const ClusterState& state, ClientChannel& clients,
       shards_(shards),
       store_(store),
       demand_recorder_(demand_recorder),
-      demand_collector_(demand_collector) {}
+      demand_collector_(demand_collector),
+      placement_admission_(placement_admission),
+      reader_(state.config, memory) {}
 
 std::size_t ClientGateway::HandleBytes(ConnectionId connection, ByteView bytes) {
   ClientSessions& sessions = jobs_.GetSessions();
   sessions.RecordActivity(connection);
   ByteView remaining = bytes;
   try {
-    while (const std::optional<ClientMessageView> message = TakeClientMessage(remaining)) {
-      has_control_input_ |= message->type != ExpertReply::kType;
-      if (sessions.IsOpen(connection)) {
-        HandleMessage(connection, *message);
+    while (const auto message = reader_.TakeMessage(connection, remaining)) {
+      has_control_input_ |= message->view.type != ExpertReply::kType;
+      if (message->refusal) {
+        HandleRefusedMessage(connection, message->view, *message->refusal);
+      } else if (sessions.IsOpen(connection)) {
+        HandleMessage(connection, message->view);
       } else {
-        HandleHello(connection, *message);
+        HandleHello(connection, message->view);
       }
     }
     return bytes.size() - remaining.size();
@@ -128,9 +133,12 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return HandleDemandRequest(connection, Decode<DemandRequest>(body));
     case StatusRequest::kType:
       return control_.RequestStatus(connection, Decode<StatusRequest>(body));
-    case ApplyPlacementRequest::kType:
-      if (Decode<ApplyPlacementRequest>(body).is_for_drain) RequireOwner(connection);
-      return ForwardToRoot<ApplyPlacementRequest>(connection, body);
+    case ApplyPlacementRequest::kType: {
+      auto request = Decode<ApplyPlacementRequest>(body);
+      if (request.is_for_drain) RequireOwner(connection);
+      request.refusal.clear();
+      return placement_admission_.AddRequest(connection, std::move(request));
+    }
     case DrainRequest::kType:
       RequireOwner(connection);
       return ForwardToRoot<DrainRequest>(connection, body);
@@ -142,6 +150,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return ForwardToRoot<SettingsRequest>(connection, body);
     case PlacementRequest::kType: {
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
+      if (const std::optional<Failure> failure = placement_admission_.AdmitCopy())
+        throw Unavailable(failure->message);
       const PlacementTable& table = state_.registry.placements;
       PlacementRows rows =
           is_before_drain ? table.GetRowsBeforeDrain() : table.GetCurrent().placement->GetRows();
@@ -166,6 +176,29 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
   }
 }
 
+void ClientGateway::HandleRefusedMessage(ConnectionId connection, const ClientMessageView& head,
+                                         const Failure& failure) {
+  ClientSessions& sessions = jobs_.GetSessions();
+  if (!sessions.IsOpen(connection)) throw Unavailable(failure.message);
+  if (sessions.IsLeaving(connection)) return;
+  if (head.type == ApplyPlacementRequest::kType) {
+    ApplyPlacementRequest request{.refusal = failure.message};
+    Reader reader(head.body);
+    reader.Read(request.request_id);
+    reader.Read(request.timeout_milliseconds);
+    return placement_admission_.AddRequest(connection, std::move(request));
+  }
+  if (head.type != Submit::kType) throw Unavailable(failure.message);
+  // The rejection, the expert ids and the weights become empty.
+  constexpr std::size_t kCountBytes = 3 * sizeof(std::uint32_t);
+  Bytes fields = Encode(Submit{});
+  CopyBytes(Reader(head.body).TakeBytes(fields.size() - kCountBytes), fields.data());
+  auto submit = Decode<Submit>(fields);
+  submit.rejection = failure.message;
+  submit.rejection_code = failure.code;
+  HandleSubmit(sessions.GetCaller(connection), std::move(submit));
+}
+
 void ClientGateway::HandleSubmit(const CallTracker::Caller& caller, Submit submit) {
   Require<CorruptData>(caller.job != 0, "submission precedes the rank's state");
   if (submit.open_call_count > 0) {
@@ -173,8 +206,11 @@ void ClientGateway::HandleSubmit(const CallTracker::Caller& caller, Submit submi
     return jobs_.GetNonDurableCalls().HandleMessage(caller, std::move(submit));
   }
   jobs_.HandleOutcomeQuery(caller.connection, {{caller.job, submit.index}});
-  demand_recorder_.AddCall({caller.job, submit.index}, submit.expert_ids);
+  const CallId call{caller.job, submit.index};
+  demand_recorder_.AddCall(call, submit.expert_ids);
   jobs_.GetCalls().HandleMessage(caller, std::move(submit));
+  // No admission covers the copy of a failed call's expert ids.
+  if (exchange_.GetSourceState(call).failure) demand_recorder_.DropCall(call);
 }
 
 void ClientGateway::HandleDemandRequest(ConnectionId connection, const DemandRequest& request) {
@@ -190,9 +226,11 @@ void ClientGateway::HandleDemandRequest(ConnectionId connection, const DemandReq
 
 void ClientGateway::HandleClosed(ConnectionId connection) {
   has_control_input_ = true;
+  reader_.HandleClosed(connection);
   jobs_.HandleConnectionClosed(connection);
   exchange_.HandleConnectionClosed(connection);
   control_.HandleConnectionClosed(connection);
+  placement_admission_.HandleConnectionClosed(connection);
   store_.HandleConnectionClosed(connection);
 }
 

@@ -4,7 +4,9 @@
 #include "control/jobs/job_service.h"
 #include "control/plane/control_plane.h"
 #include "control/rebalancer/demand_collector.h"
+#include "node/client_message_reader.h"
 #include "node/node_shards.h"
+#include "node/placement_admission.h"
 #include "storage/replication/result_store.h"
 
 namespace hulmesh {
@@ -15,7 +17,8 @@ class ClientGateway {
   // The references must outlive the gateway.
   ClientGateway(const ClusterState& state, ClientChannel& clients, ControlPlane& control,
                 JobService& jobs, Exchange& exchange, NodeShards& shards, ResultStore& store,
-                DemandRecorder& demand_recorder, DemandCollector& demand_collector);
+                DemandRecorder& demand_recorder, DemandCollector& demand_collector,
+                MemoryAdmission& memory, PlacementAdmission& placement_admission);
 
   // Has the contract of Node::HandleClientBytes.
   [[nodiscard]] std::size_t HandleBytes(ConnectionId connection, ByteView bytes);
@@ -30,6 +33,9 @@ class ClientGateway {
  private:
   void HandleHello(ConnectionId connection, const ClientMessageView& message);
   void HandleMessage(ConnectionId connection, const ClientMessageView& message);
+  // Throws Unavailable unless the request has a reply for `failure`.
+  void HandleRefusedMessage(ConnectionId connection, const ClientMessageView& head,
+                            const Failure& failure);
   void HandleSubmit(const CallTracker::Caller& caller, Submit submit);
   void HandleDemandRequest(ConnectionId connection, const DemandRequest& request);
   template <typename Message>
@@ -46,6 +52,8 @@ class ClientGateway {
   ResultStore& store_;
   DemandRecorder& demand_recorder_;
   DemandCollector& demand_collector_;
+  PlacementAdmission& placement_admission_;
+  ClientMessageReader reader_;
   int demand_request_count_ = 0;  // Open ones.
   bool has_control_input_ = false;
 };

@@ -8,6 +8,8 @@ namespace hulmesh {
 namespace {
 
 constexpr ConnectionId kRebalancerConnection = 0;  // No client has it.
+// A copy's entries in the store, the catalog and the tracker.
+constexpr std::size_t kCopyStateBytes = 1 << 10;
 
 void UpdateRoutedPlacement(NodeComponents& node) {
   const VersionedPlacement& current = node.state.registry.placements.GetCurrent();
@@ -88,7 +90,7 @@ NodeComponents::NodeComponents(const ClusterConfig& initial_config, const NodeOp
       demand_collector(state, transport, demand_recorder),
       rebalancer(state, demand_collector, rebalancer_adapter),
       gateway(state, clients, control, jobs, exchange, shards, *store, demand_recorder,
-              demand_collector) {
+              demand_collector, memory, placement_admission) {
   state.explicit_setting_keys = options.explicit_setting_keys;
   control.SetCheckpoint(store->LoadCheckpoint());
   UpdateRoutedPlacement(*this);
@@ -118,6 +120,8 @@ void TransportAdapter::HandleUnicast(Channel channel, MachineId sender, ByteView
     node_.jobs.HandleMessages(std::nullopt, sender, message.subspan(1));
   } else if (GetControlMessageType(message) == ControlMessageType::kDemand) {
     node_.demand_collector.HandleMessage(sender, message.subspan(1));
+  } else if (GetControlMessageType(message) == ControlMessageType::kPlacementMemory) {
+    node_.placement_admission.HandleMessage(sender, message.subspan(1));
   } else {
     node_.control.HandleMessage(std::nullopt, sender, message);
   }
@@ -137,6 +141,7 @@ void ControlAdapter::HandleEpochBegin() {
         plane_input::BeginEpoch{state.record, state.is_member, view, position});
   }
   node_.demand_collector.HandleEpochBegin();
+  node_.placement_admission.HandleEpochBegin();
   node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
   if (node_.transport.GetAdmissionEpoch() == state.record.epoch)
@@ -176,6 +181,7 @@ void ControlAdapter::HandleRegistryChanged() {
   node_.store->HandleRegistryChanged();
   node_.demand_recorder.DropDecidedCalls(node_.state.registry.jobs);
   node_.placement_monitor.HandleRegistryChanged();
+  node_.placement_admission.HandleRegistryChanged();
 }
 
 bool ControlAdapter::HasLocalNodeExited(MachineId machine) {
@@ -259,11 +265,13 @@ void ControlAdapter::Log(LogLevel level, std::string_view message) {
 }
 
 void RebalancerAdapter::RunInBackground(std::function<void()> task) {
+  // A control group would kill the process instead of failing the task's allocation.
+  if (node_.placement_admission.AdmitComputation()) throw std::bad_alloc();
   node_.environment.RunInBackground(std::move(task));
 }
 
 void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
-  node_.control.ForwardToRoot(kRebalancerConnection, EncodeClientMessage(request));
+  node_.placement_admission.AddRequest(kRebalancerConnection, request);
 }
 
 std::optional<PlacementWait> RebalancerAdapter::FindPlacementWait() const {
@@ -318,16 +326,22 @@ std::size_t StorageAdapter::GetUnreadBytes(ConnectionId connection) const {
   return node_.environment.GetUnreadBytes(connection);
 }
 
+std::size_t StorageAdapter::GetBufferedBytes(ConnectionId connection) const {
+  return node_.environment.GetBufferedBytes(connection);
+}
+
+// The reservations of this machine's steps do not count, since a copy may be one of theirs.
+std::optional<Failure> StorageAdapter::AdmitCopy(std::uint32_t row_count) {
+  return MemoryReservation(node_.memory)
+      .UseBytes(kCopyStateBytes + row_count * sizeof(RecordLocation),
+                "the index of a further stored result");
+}
+
 bool StorageAdapter::HasBacklogMemory(std::size_t byte_count) {
   return node_.backlog_limit.HasSpace(byte_count);
 }
 
 bool StorageAdapter::HasReadMemory(std::size_t byte_count) {
-  for (Port port = 0; port < kPortCount; ++port) {
-    const LinkQueue& queue = node_.transport.GetQueue(port);
-    byte_count +=
-        queue.GetByteCount() - queue.GetStreamByteCount() - queue.GetRelayedBackupByteCount();
-  }
   return node_.read_limit.HasSpace(byte_count);
 }
 

@@ -7,7 +7,7 @@
 #include "node/client_gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
-#include "storage/replication/backup_drop.h"
+#include "storage/replication/row_removal.h"
 
 namespace hulmesh {
 
@@ -19,8 +19,8 @@ class TransportAdapter final : public TransportListener {
   explicit TransportAdapter(NodeComponents& node) : node_(node) {}
   void HandleNeighborMessage(Port port, ByteView message) override;
   void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
-  [[nodiscard]] Bytes RemoveBackupRows(ByteView message) override {
-    return hulmesh::RemoveBackupRows(message);
+  [[nodiscard]] std::optional<Bytes> RemoveRows(ByteView message) override {
+    return RemoveStoredRows(message);
   }
 
  private:
@@ -62,6 +62,8 @@ class StorageAdapter final : public StorageEnvironment {
                        const BackupBlock& block) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
+  [[nodiscard]] std::size_t GetBufferedBytes(ConnectionId connection) const override;
+  [[nodiscard]] std::optional<Failure> AdmitCopy(std::uint32_t row_count) override;
   [[nodiscard]] bool HasBacklogMemory(std::size_t byte_count) override;
   [[nodiscard]] bool HasReadMemory(std::size_t byte_count) override;
   void SendEtcdRequest(const EtcdRequest& request) override;
@@ -147,6 +149,7 @@ struct NodeComponents {
   MemoryAdmission memory;
   BufferLimit backlog_limit{memory, now, /*sharing_count=*/1};
   BufferLimit read_limit{memory, now, /*sharing_count=*/1};
+  PlacementAdmission placement_admission{state, transport, control, memory, now};
   NodeShards shards;
   Exchange exchange;
   JobService jobs;

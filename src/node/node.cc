@@ -294,6 +294,7 @@ void Node::Poll(Time now) {
     parts.control.Poll();
     parts.rebalancer.Poll(now);
     parts.placement_monitor.Poll(now);
+    parts.placement_admission.Poll();
     parts.jobs.SendMessages();
   } while (parts.transport.HasLocalMessages());
   const Time router_deadline =

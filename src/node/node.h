@@ -35,6 +35,8 @@ class NodeEnvironment {
   virtual void SendToClient(ConnectionId connection, ByteView bytes, ByteView row) = 0;
   // Returns the connection's output that waits in this process. By default there is none.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId /*connection*/) const { return 0; }
+  // As in StorageEnvironment.
+  [[nodiscard]] virtual std::size_t GetBufferedBytes(ConnectionId /*connection*/) { return 0; }
   // Within HandleClientBytes: returns an object that keeps those bytes valid, and that any thread
   // may destroy, or nullptr if they must be copied. The client may have to wait until then.
   [[nodiscard]] virtual std::shared_ptr<const void> RetainClientBytes(ConnectionId /*connection*/) {

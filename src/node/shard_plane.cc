@@ -27,7 +27,8 @@ ShardPlane::ShardPlane(const ClusterConfig& config, MachineId machine, int shard
       router_(MakeRouter(config_, machine, {}, shard_index)),
       shard_({config_, machine, shard_index, *router_, transport_, memory, *this, now_,
               config.data_thread_count}),
-      held_frame_limit_(memory, now_, plane_count_ * kPortCount) {}
+      held_frame_limit_(memory, now_, plane_count_ * kPortCount),
+      received_block_limit_(memory, now_, plane_count_) {}
 
 void ShardPlane::ApplyInput(PlaneInput input, Time now) {
   now_ = now;
@@ -202,11 +203,21 @@ void ShardPlane::HandleNeighborMessage(Port port, ByteView message) {
   if (is_member_) router_->HandleMessage(port, message.subspan(1), now_);
 }
 
+// The node's thread may wait for a CPU, while each source sends a window.
+bool ShardPlane::HasBlockSpace() {
+  for (; !received_blocks_.empty() && received_blocks_.front().first.expired();
+       received_blocks_.pop_front()) {
+    received_block_bytes_ -= received_blocks_.front().second;
+  }
+  return received_block_limit_.HasSpace(received_block_bytes_);
+}
+
 void ShardPlane::HandleUnicast(Channel channel, MachineId sender, ByteView message) {
   Require<CorruptData>(channel == Channel::kBackup,
                        "a shard's connection has a message of channel={}",
                        static_cast<int>(channel));
-  Reader reader(message);
+  const std::optional<Bytes> drop = HasBlockSpace() ? std::nullopt : RemoveStoredRows(message);
+  Reader reader(drop ? ByteView(*drop) : message);
   const auto type = reader.Take<StorageMessageType>();
   if (type == BackupDrop::kType) {
     output_.emplace_back(
@@ -218,6 +229,8 @@ void ShardPlane::HandleUnicast(Channel channel, MachineId sender, ByteView messa
                        static_cast<int>(type));
   auto block = reader.Take<BackupBlock>();
   block.rows = std::make_shared<RowBlock>(reader.GetRemainingBytes());
+  received_block_bytes_ +=
+      received_blocks_.emplace_back(block.rows, block.rows->GetRecords().size()).second;
   output_.emplace_back(
       plane_output::BackupReceived{transport_.GetEpoch(), sender, std::move(block)});
 }

@@ -7,7 +7,7 @@
 #include "dataplane/shard/data_shard.h"
 #include "dataplane/transport/link_endpoint.h"
 #include "node/plane_messages.h"
-#include "storage/replication/backup_drop.h"
+#include "storage/replication/row_removal.h"
 
 namespace hulmesh {
 
@@ -78,8 +78,8 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
 
   void HandleNeighborMessage(Port port, ByteView message) override;
   void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
-  [[nodiscard]] Bytes RemoveBackupRows(ByteView message) override {
-    return hulmesh::RemoveBackupRows(message);
+  [[nodiscard]] std::optional<Bytes> RemoveRows(ByteView message) override {
+    return RemoveStoredRows(message);
   }
   void SendToClient(ConnectionId connection, ByteView messages, ByteView row) override;
   void StoreResult(const SourceId& source, const TokenResult& result,
@@ -103,6 +103,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   [[nodiscard]] bool CanHandleFrame(ByteView frame, std::uint64_t check_number) const;
   void ReleaseHeldFrames(Port port);
   void FailLink(Port port, LogLevel level, std::string reason);
+  [[nodiscard]] bool HasBlockSpace();
   void ReportState();
   void OutputResults(plane_output::EncodedResults results);
 
@@ -116,6 +117,10 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   DataShard shard_;
   std::array<Link, kPortCount> links_;
   BufferLimit held_frame_limit_;  // For each link.
+  // The blocks that the node may not have taken yet, with their sizes.
+  std::deque<std::pair<std::weak_ptr<const RowBlock>, std::size_t>> received_blocks_;
+  std::size_t received_block_bytes_ = 0;
+  BufferLimit received_block_limit_;
   bool has_snapshot_ = false;
   bool has_new_command_ = false;  // Since the latest Poll.
   bool is_worker_paused_ = false;

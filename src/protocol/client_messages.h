@@ -247,10 +247,12 @@ struct Submit {
   bool has_high_priority = false;
   CallRole role = CallRole::kOrdinary;
   std::uint16_t min_rank_count = 0;  // An iteration's commit fails with fewer ranks.
+  FailureCode rejection_code = FailureCode::kRejected;  // Not sent: only the node sets another.
+  // The fields of variable size are last, so that a node can refuse a message by its head.
   HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
-                 timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay,
-                 unresolved_end_index, needs_join, open_call_count, min_start_position,
-                 has_high_priority, role, min_rank_count)
+                 timeout_milliseconds, token_count, allows_delay, unresolved_end_index, needs_join,
+                 open_call_count, min_start_position, has_high_priority, role, min_rank_count,
+                 rejection, expert_ids, weights)
 };
 
 // The next whole dispatch rows of a submission, in token order. Padding has none.
@@ -626,8 +628,10 @@ struct ApplyPlacementRequest {
   bool is_repair = false;
   // If this request's placement is being prepared, it fails with kOutdatedBasisError.
   std::optional<std::uint64_t> preempted_request_id;
+  // Set by a node instead of `rows`. The request fails with it, unless its change has begun.
+  std::string refusal;
   HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_for_drain, is_repair,
-                 preempted_request_id)
+                 preempted_request_id, refusal)
 };
 
 inline constexpr const char* kOutdatedBasisError =

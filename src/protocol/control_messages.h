@@ -36,6 +36,7 @@ enum class ControlMessageType : std::uint8_t {
   kDemand,   // The node passes it to the collector of statistics.
   kLinkProbe,
   kLinkStateDigest,
+  kPlacementMemory,  // The node passes it to the admission of placements.
 };
 
 // A token that was sent over `link` in `epoch` or earlier may never be answered.

@@ -23,6 +23,9 @@ inline constexpr std::size_t kMaxTextBytes = 1024;
 // The clients that have the rank of one machine.
 inline constexpr std::size_t kMaxClientCount = 256;
 
+// The direct requests that a node serves at a time.
+inline constexpr std::size_t kMaxServedDirectRequestCount = 64;
+
 // With less free space, the status reports a disk.
 inline constexpr std::uint64_t kLowDiskBytes = 256 << 20;
 

@@ -15,8 +15,8 @@ template <typename Ids>
   return std::ranges::all_of(expert_ids, [](auto expert) { return expert == kNoExpert; });
 }
 
-// Returns an upper bound of what a padding token takes in its node's tables until its call is
-// decided: its slots, the demand's copy of them, two indexes, and its state in each shard.
+// Returns an upper bound of what any token, even padding, takes in its node's tables until its call
+// is decided: its slots, the demand's copy of them, two indexes, and its state in each shard.
 [[nodiscard]] constexpr std::size_t GetPaddingTokenBytes(std::size_t top_k,
                                                          std::size_t shard_count) {
   constexpr std::size_t kStateBytes = 24;

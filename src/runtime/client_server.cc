@@ -137,6 +137,12 @@ std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {
   return found == clients_.end() ? 0 : found->second.socket.GetOutputBytes();
 }
 
+std::size_t ClientServer::GetBufferedBytes(ConnectionId client) {
+  const std::lock_guard lock(output_mutex_);
+  const auto found = clients_.find(client);
+  return found == clients_.end() ? 0 : found->second.socket.GetBufferedBytes();
+}
+
 bool ClientServer::IsClientOwner(ConnectionId client) const {
   const uid_t user = GetPeerCredentials(clients_.at(client).socket.GetDescriptor()).uid;
   return user == geteuid() || user == 0;

@@ -60,6 +60,7 @@ class ClientServer {
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes, ByteView row = {});
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
+  [[nodiscard]] std::size_t GetBufferedBytes(ConnectionId client);
   [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) {
     return clients_.at(client).socket.RetainInput();
   }

@@ -27,6 +27,10 @@ class ClientSocket {
   [[nodiscard]] std::size_t GetOutputBytes() const {
     return socket_.GetOutputBytes() + overflow_bytes_;
   }
+  // With the pages of the ring that the output has filled since the client last read all of it.
+  [[nodiscard]] std::size_t GetBufferedBytes() {
+    return GetOutputBytes() + (shared_ ? shared_->GetFilledBytes() : 0);
+  }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
   // These five are as in SharedStream.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 
 #include "base/chunk_pool.h"
 #include "base/parallel.h"
+#include "dataplane/api/buffer_limit.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
 #include "io/runnable_time.h"
@@ -115,6 +117,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
             std::max<int>(layouts_.front().nodes_per_cpu, is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
         polling_(layouts_.front().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
+    disk_.SetMemoryCheck(std::bind_front(&BufferLimit::HasSpace, &write_limit_));
     // The network stack competes with threads that would fill all CPUs.
     if (deployment_.host_ips.size() > 1 && layouts_.front().home_cpu != PollingLayout::kAnyCpu)
       contention_.SetAlwaysContended();
@@ -177,6 +180,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const override {
     return clients_.GetUnreadBytes(client);
+  }
+  [[nodiscard]] std::size_t GetBufferedBytes(ConnectionId client) override {
+    return clients_.GetBufferedBytes(client);
   }
   [[nodiscard]] std::shared_ptr<const void> RetainClientBytes(ConnectionId client) override {
     return clients_.RetainClientBytes(client);
@@ -426,6 +432,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   Time next_round_time_{};
   std::jthread background_thread_;
   Node node_;  // After these, because its constructor may use the environment.
+  BufferLimit write_limit_{node_.GetMemoryAdmission(), poll_time_, /*sharing_count=*/1};
   std::deque<DataThread> data_threads_;
 };
 
@@ -443,11 +450,14 @@ void RunDaemon(const StateDirectory& state_directory, const ClusterConfig& confi
     SpliceSender::ReleaseChunksEarly();
   }
   Daemon daemon(state_directory, config, machine, contention);
+  malloc_trim(0);  // A control group counts the buffers that the recovery has freed.
   RequireFreeMemory((2 + config.GetPlaneCount()) * kThreadFloorBytes + kMaxUnwrittenBytes,
                     "its start");
   barrier.WaitForOthers(node_count * kStartWaitPerNode);
   try {
     while (true) daemon.RunRound();
+  } catch (const std::bad_alloc&) {
+    spdlog::critical("an allocation has failed (std::bad_alloc); raise the limit on memory");
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
   }

@@ -22,6 +22,10 @@ class FileDisk final : public Disk {
   // Becomes readable when a sync or a future has a result. Clear it before looking for them.
   [[nodiscard]] const FileDescriptor& GetCompletionDescriptor() const { return completion_event_; }
   void ClearCompletionDescriptor();
+  // As in FileWriter.
+  void SetMemoryCheck(std::function<bool(std::size_t)> has_memory) {
+    writer_.SetMemoryCheck(std::move(has_memory));
+  }
 
   [[nodiscard]] std::string GetName() const override { return directory_; }
   std::vector<FileDescription> ListFiles() override;

@@ -72,11 +72,17 @@ void FileWriter::WatchFile(const std::string& name) {
 
 void FileWriter::SubmitOperation(FileOperation operation, bool may_wait) {
   if (has_failed_) return;
+  const std::size_t byte_count = unwritten_bytes_ + GetBufferBytes(operation);
+  const bool lacks_memory =
+      byte_count > kMinUnwrittenBytes && has_memory_ && !has_memory_(byte_count);
   {
     const std::lock_guard lock(mutex_);
+    const bool was_backlogged = IsBacklogged();
+    max_unwritten_bytes_ = lacks_memory ? kMinUnwrittenBytes : kMaxUnwrittenBytes;
     unwritten_bytes_ += GetBufferBytes(operation);
+    if (was_backlogged && !IsBacklogged()) eventfd_write(completion_event_.Get(), 1);
     operations_.push_back(std::move(operation));
-    if (may_wait && operations_.size() < kMinWakeOperationCount) return;
+    if (may_wait && !lacks_memory && operations_.size() < kMinWakeOperationCount) return;
   }
   has_work_.notify_one();
 }

@@ -43,6 +43,7 @@ struct FileOperation {
 class FileWriter {
  public:
   static constexpr std::size_t kBufferBytes = 128 << 10;
+  static constexpr std::size_t kMinUnwrittenBytes = 512 << 10;
 
   // Signals `completion_event` when its thread has completed a sync, has ended a backlog or has
   // failed.
@@ -51,6 +52,10 @@ class FileWriter {
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
 
+  // A backlog begins at kMinUnwrittenBytes while `has_memory` refuses the size of the writes.
+  void SetMemoryCheck(std::function<bool(std::size_t)> has_memory) {
+    has_memory_ = std::move(has_memory);
+  }
   // Requires that no operation has been submitted.
   void WatchFile(const std::string& name);
   // With `may_wait`, an idle thread may start it only together with later operations.
@@ -61,7 +66,7 @@ class FileWriter {
   void MarkDirectoryChanged() { has_new_files_ = true; }
   // Throws the error of a failed operation.
   [[nodiscard]] SyncId PollSyncs();
-  [[nodiscard]] bool IsBacklogged() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
+  [[nodiscard]] bool IsBacklogged() const { return unwritten_bytes_ > max_unwritten_bytes_; }
   [[nodiscard]] Duration GetBusyTime() const { return busy_time_; }
 
  private:
@@ -81,6 +86,7 @@ class FileWriter {
   const std::filesystem::path directory_;
   const bool fsync_;
   const FileDescriptor& completion_event_;
+  std::function<bool(std::size_t)> has_memory_;
 
   // The file that was written last. These belong to the thread.
   std::string file_name_;
@@ -92,6 +98,7 @@ class FileWriter {
   std::atomic<bool> has_new_files_ = false;
   std::atomic<SyncId> completed_sync_ = 0;
   std::atomic<std::size_t> unwritten_bytes_ = 0;  // Of `operations_`; changes under the lock.
+  std::atomic<std::size_t> max_unwritten_bytes_ = kMaxUnwrittenBytes;  // The same.
   std::atomic<Duration> busy_time_{};
   std::atomic<bool> has_failed_ = false;
   std::exception_ptr error_;  // Set before `has_failed_`.

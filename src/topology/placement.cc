@@ -56,6 +56,9 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
           "placement has {} rows; expected 1, or one for each of layers={}", rows_.size(),
           layer_count);
   host_offsets_.reserve(rows_.size() * expert_count + 1);
+  std::size_t replica_count = 0;
+  for (const auto& row : rows_) replica_count += row.size() - std::ranges::count(row, kNoExpert);
+  hosts_.reserve(replica_count);
   HostLists hosts_by_expert(expert_count);  // Of one layer.
   for (std::size_t layer = 0; layer < rows_.size(); ++layer) {
     const std::vector<ExpertId>& row = rows_[layer];

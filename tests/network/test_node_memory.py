@@ -6,7 +6,7 @@ import re
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -254,7 +254,6 @@ def test_relay_of_backups_survives_a_slow_link(create_hosts, thread_count):
         step.result()
 
 
-@pytest.mark.xfail(strict=False, reason="JB844")
 def test_relay_of_concurrent_fetches_survives_a_slow_link(create_hosts):
     flags = ("--topology=mesh:1x1x8", "--experts=8", "--top-k=1", "--hidden=4096", "--no-fsync")
     flags += ("--link-rate=400Mbit", "--compression=off", "--allow-faults", "--data-threads=1")
@@ -267,37 +266,80 @@ def test_relay_of_concurrent_fetches_survives_a_slow_link(create_hosts):
             exit_stack.enter_context(hulmesh.connect(hosts.directory / host, [rank]))
             for host, rank in zip("accccc", (0, 3, 4, 5, 6, 7), strict=True)
         ]
-        step = client.exchange({0: make_batch(client.settings, 32)}).step
+        result = client.exchange({0: make_batch(client.settings, 32)})
         limit_process_memory(relay_process_id, 12)
         link_flags = ("--machine=2", "--direction=+z", "--fraction=0.1", "--one-way")
         hosts.run("b", "fault", "slow_link", *link_flags)
         with ThreadPoolExecutor(60 * len(readers)) as executor:
-            for reader in readers * 60:
-                executor.submit(reader.fetch, step, 0, timeout=3)
+            fetches = [
+                executor.submit(reader.fetch, result.step, 0, timeout=300)
+                for reader in readers * 60
+            ]
+            wait(fetches, timeout=3)
+            assert is_running(relay_process_id)
+            hosts.run("b", "fault", "restore_link", "--machine=2", "--direction=+z", "--one-way")
+            for fetch in fetches:
+                np.testing.assert_array_equal(fetch.result().output, result[0].output)
         assert is_running(relay_process_id)
 
 
-@pytest.mark.xfail(strict=False, reason="PL404")
-def test_node_survives_a_placement_that_does_not_fit_its_memory():
+@pytest.mark.parametrize("machine", [0, 1, 2])
+def test_node_survives_a_placement_that_does_not_fit_its_memory(machine):
+    """Machine 0 is the root, and machine 1 gets the request."""
     flags = {"experts": 8192, "layers": 256, "data_threads": 1}
-    with start_small_cluster("3x1x1", **flags) as cluster, cluster.connect([0]) as client:
-        process_id = list_node_processes(cluster)[2]
+    row = [*range(8191, -1, -1), -1]
+    with start_small_cluster("3x1x1", **flags) as cluster, cluster.connect([1]) as client:
+        process_id = list_node_processes(cluster)[machine]
         limit_process_memory(process_id, 12)
-        with contextlib.suppress(hulmesh.Error):
-            client.apply_placement([[*range(8191, -1, -1), -1]] * 256)
+        with pytest.raises(
+            hulmesh.Error, match=rf"rank={machine} needs \d+ bytes .* has \d+ bytes"
+        ):
+            client.apply_placement([row] * 256)
+        client.apply_placement([row])
+        batches = {1: make_batch(client.settings, 8)}
+        assert_results_equal(client.exchange(batches), batches)
         assert is_running(process_id)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="JB900", run=False)
-def test_node_survives_the_tables_of_the_largest_batch():
+@pytest.mark.parametrize("is_durable", [True, False])
+def test_node_survives_the_tables_of_the_largest_batch(is_durable):
     with (
         start_small_cluster("2x1x1", experts=32, top_k=32, data_threads=1) as cluster,
-        cluster.connect([1], timeout=15) as client,
+        cluster.connect([1], world=[1], durable=is_durable) as client,
     ):
         batch = make_batch(client.settings, 131072)
         batch[1][16:] = -1
-        process_id = list_node_processes(cluster)[1]
-        limit_process_memory(process_id, 40)
-        with contextlib.suppress(hulmesh.Error):
+        limit_process_memory(list_node_processes(cluster)[1], 40)
+        with pytest.raises(hulmesh.StepFailed, match=r"needs \d+ bytes .* has \d+ bytes") as error:
             client.exchange({1: batch})
+        assert error.value.reason == hulmesh.FailureReason.NO_CAPACITY
+        batches = {1: make_batch(client.settings, 8)}
+        assert_results_equal(client.exchange(batches), batches)
+
+
+@pytest.mark.parametrize(("machine", "spare_mebibytes"), [(0, 96), (1, 24)])
+def test_node_survives_the_token_state_of_a_two_call_step(machine, spare_mebibytes):
+    """Machine 0 is the source, and the trees of its tokens branch at machine 1."""
+    flags = {"experts": 6, "top_k": 2, "hidden": 8, "expert_mode": "client", "fsync": False}
+    flags |= {"topology": "mesh:3x2x1", "data_threads": 1, "policy": "static_tree"}
+    with start_small_cluster(None, **flags) as cluster, cluster.connect(timeout=300) as client:
+        x, topk_idx, weights = make_batch(client.settings, 131072)
+        topk_idx[:] = [2, 4]
+        process_id = list_node_processes(cluster)[machine]
+        limit_process_memory(process_id, spare_mebibytes)
+        name = "machine=1" if machine == 1 else "rank=0"
+        with pytest.raises(hulmesh.StepFailed, match=rf"{name} needs \d+ bytes .* has \d+"):
+            client.dispatch({0: (x, topk_idx, weights)})
         assert is_running(process_id)
+
+
+def test_open_calls_of_many_jobs_kill_no_node():
+    with start_small_cluster("2x2x1", data_threads=1) as cluster, contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(cluster.connect(timeout=300)) for _ in range(32)]
+        batches = dict.fromkeys(range(4), make_batch(clients[0].settings, 1))
+        process_ids = list_node_processes(cluster)
+        limit_memory(cluster, 48)
+        for step in [client.submit(batches) for _ in range(128) for client in clients]:
+            with contextlib.suppress(hulmesh.StepFailed):
+                assert_results_equal(step.result(), batches)
+        assert all(map(is_running, process_ids))

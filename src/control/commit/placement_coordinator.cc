@@ -298,6 +298,7 @@ void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
   }
   PlacementRows rows;
   try {
+    if (!request.refusal.empty()) throw InvalidArgument(request.refusal);
     const Placement placement(request.rows, config_.GetMachineCount(), config_.expert_count,
                               config_.layer_count);
     rows = PadPlacementRows(request.rows, config_.GetMachineCount());

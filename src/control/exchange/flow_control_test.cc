@@ -110,6 +110,33 @@ TEST_F(FlowControlTest, ResultsOfAFastWorkerLeaveAFullOneItsWindow) {
   for (const MachineId rank : {0, 2}) EXPECT_THAT(machines[rank].results[0], SizeIs(kTokenCount));
 }
 
+// A relay's entry is much larger than such a row.
+TEST_F(FlowControlTest, RelayWithoutMemoryOpensFewEntriesForTinyRows) {
+  constexpr std::size_t kTokenCount = 2000;
+  config.hidden_size = 4;
+  config.policy = Policy::kStaticTree;
+  StartWorkers({1, 3});
+  RemoveMemory(1);
+  StartCall(0, MakeBatch(kTokenCount, kNoExpert));
+  EXPECT_LT(machines[1].GetOpenTokenCount(), 1024U);
+  AnswerAllRequests();
+  ExpectResults(0, kTokenCount, 1);
+}
+
+TEST_F(FlowControlTest, TwoCallStepFailsIfItsTermsFindTheirMemoryTaken) {
+  for (const MachineId rank : {2, 4}) ApplyEntry(RanksLost{kJob, MakeRanges(rank)});
+  for (const MachineId host : {1, 3}) StartCall(host, MakeSubmit({}, /*is_two_call=*/true));
+  StartCall(0, MakeBatch(10, 1, /*is_two_call=*/true));
+  for (TestMachine& machine : machines) machine.exchange->HandleBarrier(kCall);
+  RunUntilIdle();
+  RemoveMemory(3);
+  AnswerAllRequests();
+  const Failure failure = GetExchange(0).GetSourceState(kCall).failure.value();
+  EXPECT_EQ(failure.code, FailureCode::kNoCapacity);
+  EXPECT_THAT(failure.message, testing::MatchesRegex("machine=3 needs [0-9]+ .* has 0 bytes .*"));
+  EXPECT_THAT(machines[0].results[0], SizeIs(0));
+}
+
 TEST_F(FlowControlTest, TwoCallStepHasNoWindowWithoutDrops) {
   for (const MachineId rank : {2, 4}) ApplyEntry(RanksLost{kJob, MakeRanges(rank)});
   runs_automatically = false;

@@ -457,7 +457,7 @@ TEST_F(OneCallSourceTest, FailsBatchThatDoesNotFitTheMemoryWithBothNumbers) {
   machines[0].available_memory = 12345;
   StartCall(0, MakeSubmit(std::vector<ExpertId>(2000, 0)));
   EXPECT_EQ(GetFailure().code, FailureCode::kNoCapacity);
-  EXPECT_THAT(GetFailure().message, AllOf(HasSubstr("32000"), HasSubstr("12345")));
+  EXPECT_THAT(GetFailure().message, AllOf(HasSubstr("8681184"), HasSubstr("12345")));
 }
 
 TEST_F(OneCallSourceTest, FailsCallWithInvalidExpertId) {

@@ -26,6 +26,7 @@ class DemandRecorder {
 
   // The tokens count from the call's commit on, so that all machines weigh them equally.
   void AddCall(const CallId& call, std::span<const ExpertId> expert_ids);
+  void DropCall(const CallId& call) { open_calls_.erase(call); }
   // Counts the tokens of a non-durable call at once.
   void AddTokens(std::size_t layer, std::vector<ExpertId> expert_ids);
   void HandleOutcome(const Outcome& outcome);

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/chunk_pool.h"
 
@@ -29,6 +30,23 @@ void MemoryAdmission::ExpireCredits(Time now) {
   admission_credit_bytes_ = allocation_credit_bytes_ = buffer_credit_bytes_ = 0;
 }
 
+std::optional<Failure> MemoryAdmission::AdmitAllocation(std::uint64_t byte_count,
+                                                        std::string_view purpose) {
+  return MemoryReservation(*this).AdmitBytes(byte_count, purpose);
+}
+
+std::optional<Failure> MemoryAdmission::AdmitOnAllNodes(std::uint64_t byte_count,
+                                                        std::string_view purpose) {
+  if (node_count_ == 1 || !get_shared_bytes_) return std::nullopt;
+  const std::uint64_t shared_bytes = get_shared_bytes_();
+  if (node_count_ * byte_count <= shared_bytes) return std::nullopt;
+  return Failure{
+      FailureCode::kNoCapacity,
+      fmt::format("the {} nodes on the host of rank={} need {} bytes of memory for {}, "
+                  "but have {} bytes available",
+                  node_count_, machine_, node_count_ * byte_count, purpose, shared_bytes)};
+}
+
 std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
   return spare_bytes / kCreditsPerNode / node_count_;
 }
@@ -47,11 +65,10 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
   return std::min(used_bytes + growth_bytes, spare_bytes / 2);
 }
 
-std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
-                                                   std::uint64_t required_bytes,
-                                                   std::uint64_t peer_bytes,
-                                                   std::uint64_t& credit_bytes,
-                                                   std::string_view purpose) {
+std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
+                                                          std::uint64_t required_bytes,
+                                                          std::uint64_t peer_bytes,
+                                                          std::uint64_t& credit_bytes) {
   if (byte_count <= credit_bytes) {
     credit_bytes -= byte_count;
     return std::nullopt;
@@ -69,10 +86,7 @@ std::optional<Failure> MemoryAdmission::CheckBytes(std::uint64_t byte_count,
   }
   if (required_bytes > available_bytes) {
     credit_bytes = 0;
-    return Failure{FailureCode::kNoCapacity,
-                   fmt::format("rank={} needs {} bytes of memory for {}, but its node has {} "
-                               "bytes available",
-                               machine_, required_bytes, purpose, available_bytes)};
+    return MemoryShortage{machine_, required_bytes, available_bytes};
   }
   credit_bytes = std::min(kMaxCreditBytes, ComputeCredit(available_bytes - required_bytes));
   if (&credit_bytes == &admission_credit_bytes_)
@@ -84,14 +98,18 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
                                                      std::string_view purpose) {
   const std::lock_guard lock(admission_.mutex_);
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
-  margin_bytes_ = std::min(total_bytes, kMaxMarginBytes);
+  const std::uint64_t margin_bytes =
+      std::clamp(total_bytes, MemoryAdmission::kMinMarginBytes, kMaxMarginBytes);
+  margin_bytes_ = margin_bytes / 2;
   std::optional<Failure> failure =
-      admission_.CheckBytes(byte_count, total_bytes + margin_bytes_, /*peer_bytes=*/0,
-                            admission_.admission_credit_bytes_, purpose);
+      RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes, /*peer_bytes=*/0,
+                                           admission_.admission_credit_bytes_),
+                     purpose);
   if (failure) {
     if (admission_.reserved_bytes_ > byte_count_) {
-      failure->message += fmt::format("; other steps in flight account for {} bytes of that need",
-                                      admission_.reserved_bytes_ - byte_count_);
+      failure->message +=
+          fmt::format("; other steps in flight and the placement account for {} bytes of that need",
+                      admission_.reserved_bytes_ - byte_count_);
     }
     return failure;
   }
@@ -105,9 +123,26 @@ std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
                                                    std::string_view purpose) {
   ReturnBytes(byte_count);
   const std::lock_guard lock(admission_.mutex_);
-  return admission_.CheckBytes(byte_count, byte_count + margin_bytes_ / 2,
-                               admission_.peer_credit_bytes_, admission_.allocation_credit_bytes_,
-                               purpose);
+  return RecordShortage(
+      admission_.CheckBytes(byte_count, byte_count + margin_bytes_, admission_.peer_credit_bytes_,
+                            admission_.allocation_credit_bytes_),
+      purpose);
+}
+
+std::optional<Failure> MemoryReservation::RecordShortage(
+    const std::optional<MemoryShortage>& shortage, std::string_view purpose) {
+  if (!shortage) return std::nullopt;
+  shortage_ = *shortage;
+  return Failure{
+      FailureCode::kNoCapacity,
+      fmt::format("rank={} needs {} bytes of memory for {}, but its node has {} bytes "
+                  "available",
+                  shortage_.machine, shortage_.required_bytes, purpose, shortage_.available_bytes)};
+}
+
+void MemoryReservation::SetBytes(std::uint64_t byte_count) {
+  const std::lock_guard lock(admission_.mutex_);
+  admission_.reserved_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
 }
 
 void MemoryReservation::ReturnBytes(std::uint64_t byte_count) {

@@ -13,6 +13,13 @@ namespace hulmesh {
 // Returns the number of nodes on the host of `machine`.
 [[nodiscard]] int CountHostNodes(const ClusterConfig& config, MachineId machine);
 
+// The numbers of a refusal, for another machine. It is sent as it is.
+struct MemoryShortage {
+  std::uint64_t machine = 0;
+  std::uint64_t required_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
 // Refuses growth that would exhaust the node's memory. It asks for the available memory only when
 // the growth since the last answer has used up a credit, so small steps cost no system call. This
 // class and its reservations are thread-safe.
@@ -21,6 +28,8 @@ class MemoryAdmission {
   static constexpr Duration kCreditLifetime = std::chrono::seconds(1);
   static constexpr std::size_t kMinBufferBytes = 256 << 10;
   static constexpr std::uint64_t kBufferMarginBytes = 16 << 20;
+  // No admission takes these. They are for the buffers' minima, and the next regions of the pools.
+  static constexpr std::uint64_t kMinMarginBytes = 8 << 20;
 
   // `get_available_bytes` returns what this process can still allocate and use. `node_count` nodes
   // may draw on the same memory. `min_buffer_bytes` must be positive. `get_shared_bytes`, if set,
@@ -39,6 +48,12 @@ class MemoryAdmission {
 
   // Ends the credits once in each kCreditLifetime. Only one thread may call it.
   void ExpireCredits(Time now);
+  // Admits `byte_count` that the caller allocates at once. A failure is as in MemoryReservation.
+  [[nodiscard]] std::optional<Failure> AdmitAllocation(std::uint64_t byte_count,
+                                                       std::string_view purpose);
+  // Fails unless the memory that the nodes of the host share has `byte_count` for each of them.
+  [[nodiscard]] std::optional<Failure> AdmitOnAllNodes(std::uint64_t byte_count,
+                                                       std::string_view purpose);
   // These two are for a BufferLimit. The second returns the size up to which a buffer that now has
   // `used_bytes` may grow.
   [[nodiscard]] std::size_t GetMinBufferBytes() const { return min_buffer_bytes_; }
@@ -49,11 +64,10 @@ class MemoryAdmission {
 
   // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`. Memory
   // that other nodes can use must also have `peer_bytes` left.
-  [[nodiscard]] std::optional<Failure> CheckBytes(std::uint64_t byte_count,
-                                                  std::uint64_t required_bytes,
-                                                  std::uint64_t peer_bytes,
-                                                  std::uint64_t& credit_bytes,
-                                                  std::string_view purpose);
+  [[nodiscard]] std::optional<MemoryShortage> CheckBytes(std::uint64_t byte_count,
+                                                         std::uint64_t required_bytes,
+                                                         std::uint64_t peer_bytes,
+                                                         std::uint64_t& credit_bytes);
   // Returns by how much one kind of use may grow until the next measurement.
   [[nodiscard]] std::uint64_t ComputeCredit(std::uint64_t spare_bytes) const;
 
@@ -86,13 +100,22 @@ class MemoryReservation {
   // Returns bytes that are about to be allocated. Fails if unreserved growth, or the host's other
   // processes, have taken them meanwhile.
   [[nodiscard]] std::optional<Failure> UseBytes(std::uint64_t byte_count, std::string_view purpose);
+  // Reserves exactly `byte_count`, even if they are not available.
+  void SetBytes(std::uint64_t byte_count);
   void ReturnBytes(std::uint64_t byte_count);
   void ReturnAllBytes() { ReturnBytes(UINT64_MAX); }
+  // Of the latest failure. Only for a reservation that one thread uses.
+  [[nodiscard]] const MemoryShortage& GetShortage() const { return shortage_; }
 
  private:
+  [[nodiscard]] std::optional<Failure> RecordShortage(const std::optional<MemoryShortage>& shortage,
+                                                      std::string_view purpose);
+
   MemoryAdmission& admission_;
   std::uint64_t byte_count_ = 0;
-  std::uint64_t margin_bytes_ = 0;  // At its latest admission.
+  // Half of that of its latest admission, so that the admitted growth need not fail.
+  std::uint64_t margin_bytes_ = MemoryAdmission::kMinMarginBytes;
+  MemoryShortage shortage_;
 };
 
 }  // namespace hulmesh

@@ -14,6 +14,10 @@ constexpr std::size_t kMaxRowsPerFirstRow = 12;
 constexpr std::size_t kChunkBytes = 512 << 10;
 // A smaller batch would leave much of a huge page unused.
 constexpr std::size_t kMinPooledBytes = 4 << 20;
+// What an open call takes in all parts of a node. Measurements: journal/memory-bounds.md.
+constexpr std::size_t kCallStateBytes = 24 << 10;
+// A routed token's indexes in its round, and the head, the paths and the index of its stored row.
+constexpr std::size_t kRoutedTokenBytes = 192;
 
 // Returns an empty string for a valid `submit`.
 std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
@@ -52,7 +56,7 @@ std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId ran
                                       const Submit& submit) {
   std::string error = FindSubmitError(config, rank, submit);
   if (error.empty()) return std::nullopt;
-  return Failure{FailureCode::kRejected, std::move(error)};
+  return Failure{submit.rejection_code, std::move(error)};
 }
 
 SourceBatch::SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, Submit submit)
@@ -68,18 +72,21 @@ SourceBatch::SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, S
     row_indexes_[routed_tokens_[index]] = index;
 }
 
-std::size_t SourceBatch::GetPaddingBytes(std::size_t shard_count) const {
-  return (submit_.token_count - routed_tokens_.size()) * GetPaddingTokenBytes(top_k_, shard_count);
-}
-
 std::optional<Failure> SourceBatch::AllocateRows() {
+  const auto get_table_bytes = [&](std::size_t shard_count) {
+    return submit_.token_count * GetPaddingTokenBytes(top_k_, shard_count);
+  };
+  // A round copies the expert ids, and a two-call one also their hosts.
+  const std::size_t state_bytes =
+      kRoutedTokenBytes + top_k_ * (sizeof(ExpertId) + sizeof(MachineId));
   // The results wait in memory until they are committed.
-  std::optional<Failure> failure = memory_.AdmitBytes(
-      routed_tokens_.size() * (row_bytes_ + result_bytes_) + GetPaddingBytes(shard_count_),
-      "its batch and the results");
+  std::optional<Failure> failure =
+      memory_.AdmitBytes(routed_tokens_.size() * (row_bytes_ + result_bytes_ + state_bytes) +
+                             get_table_bytes(shard_count_) + kCallStateBytes,
+                         "its batch and the results");
   if (failure) return failure;
-  // These are allocated already. The shards' part stays reserved, which also widens the margin.
-  memory_.ReturnBytes(GetPaddingBytes(0));
+  // These are allocated already. The state stays reserved, which also widens the margin.
+  memory_.ReturnBytes(get_table_bytes(0));
   const std::size_t size = routed_tokens_.size() * row_bytes_;
   if (size < kMinPooledBytes) {
     chunks_.push_back(std::make_shared_for_overwrite<std::uint8_t[]>(size));

@@ -21,8 +21,8 @@ class SourceBatch {
   // Takes the tokens of a valid `submit`. `memory` must outlive the batch.
   SourceBatch(const ClusterConfig& config, MemoryAdmission& memory, Submit submit);
 
-  // Admits the rows and their results. It must succeed before AppendRows. These three fail if the
-  // node lacks the memory.
+  // Admits the rows, their results and the tokens' state. It must succeed before AppendRows. These
+  // three fail if the node lacks the memory.
   [[nodiscard]] std::optional<Failure> AllocateRows();
   // Throws CorruptData if `rows` are not whole rows of the remaining tokens.
   [[nodiscard]] std::optional<Failure> AppendRows(ByteView rows);
@@ -53,7 +53,6 @@ class SourceBatch {
   }
 
  private:
-  [[nodiscard]] std::size_t GetPaddingBytes(std::size_t shard_count) const;
   [[nodiscard]] std::uint8_t* GetRowAddress(std::size_t row_index) const {
     return &chunks_[row_index / chunk_row_count_][row_index % chunk_row_count_ * row_bytes_];
   }

@@ -11,6 +11,8 @@ namespace {
 
 // A job that has run without this machine's worker waits this long for a new one's experts.
 constexpr Duration kReplacementLoadTimeout = std::chrono::seconds(1);
+// A request's entry, and the head of its message.
+constexpr std::size_t kRequestStateBytes = 96;
 
 }  // namespace
 
@@ -86,7 +88,7 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
 // The row may wait for space in the worker's ring, and the term for its link. The slots of one
 // token of each job always fit, and each job can use an equal share of the limit.
 bool ExpertHost::HasRequestSpace(JobId job) {
-  const std::size_t slot_bytes = 2 * context_.config.GetResultRowBytes();
+  const std::size_t slot_bytes = 2 * context_.config.GetResultRowBytes() + kRequestStateBytes;
   if (request_limit_.HasSpace(open_slot_count_ * slot_bytes)) return true;
   const auto found = job_slot_counts_.find(job);
   return found == job_slot_counts_.end() || std::cmp_less(found->second, context_.config.top_k) ||

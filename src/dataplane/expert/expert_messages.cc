@@ -40,7 +40,7 @@ void ApplyExpertReply(const ExpertReply& reply, Relay& relay, std::uint32_t hand
   if (reply.failed_slots == 0) {
     relay.AddTerms(handle, slots, reply.terms);
   } else {
-    if (reply.lacks_memory && relay.GetTag().is_two_call == 0)
+    if (reply.lacks_memory)
       return relay.AddUnavailableSlots(handle, slots, slots, UnavailableReason::kRowDropped);
     relay.AddUnavailableSlots(
         handle, slots, reply.failed_slots,

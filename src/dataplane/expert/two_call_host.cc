@@ -5,6 +5,9 @@
 namespace hulmesh {
 namespace {
 
+// A request, its attempt and its index, in tables that double.
+constexpr std::size_t kRequestStateBytes = 320;
+
 // Does nothing if it is answered.
 void FailRequest(RetainedRequest& request) {
   request.SetReply({.failed_slots = request.GetSlots()});
@@ -64,6 +67,7 @@ void TwoCallHost::HandleSnapshotChanged() {
 
 Delivery TwoCallHost::AddToken(const ExpertWork& work) {
   const Delivery delivery = AddAttempt(work);
+  if (has_dropped_terms_) work.relay->SetShortage(memory_.GetShortage());
   if (delivery.accepted_slots != GetSlotMask(work.slots))
     rejection_epoch_ = std::max(rejection_epoch_, work.relay->GetTag().epoch);
   return delivery;
@@ -119,7 +123,7 @@ Delivery TwoCallHost::AdmitSlots(const ExpertWork& work) {
 }
 
 std::uint64_t TwoCallHost::GetReplyBytes(SlotMask slots) const {
-  return (std::popcount(slots) + 1) * context_.config.GetResultRowBytes();
+  return (std::popcount(slots) + 1) * context_.config.GetResultRowBytes() + kRequestStateBytes;
 }
 
 void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index) {
@@ -147,8 +151,15 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   if (request.IsAnswered()) return;
   ValidateExpertReply(context_.config, reply, request.GetSlots(), /*allows_sum=*/true);
   RecordComputeTime();
-  memory_.ReturnBytes(GetReplyBytes(request.GetSlots()));
-  request.SetReply({.failed_slots = reply.failed_slots, .terms = reply.terms});
+  // The other nodes of the host may have reserved the same memory. This rank may have finished, so
+  // the token's source fails the step: it repeats a dropped token, and then gets the shortage.
+  const std::size_t term_bytes = reply.failed_slots == 0 ? reply.terms.size() : 0;
+  has_dropped_terms_ =
+      has_dropped_terms_ || memory_.UseBytes(term_bytes, "the terms of its caller");
+  memory_.ReturnBytes(GetReplyBytes(request.GetSlots()) - term_bytes);
+  if (has_dropped_terms_)
+    return request.SetReply({.failed_slots = request.GetSlots(), .lacks_memory = true});
+  request.SetReply({.failed_slots = reply.failed_slots, .terms = reply.terms.first(term_bytes)});
 }
 
 // The caller answers the requests of all shards in one call.
@@ -173,6 +184,7 @@ void TwoCallHost::FailOpenRequests() {
 void TwoCallHost::ForgetTokens() {
   FailOpenRequests();
   first_indexes_.clear();
+  has_dropped_terms_ = false;
 }
 
 bool TwoCallHost::TakesTokens(LogPosition start_position) const {

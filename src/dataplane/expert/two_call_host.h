@@ -83,6 +83,7 @@ class TwoCallHost {
   std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.
   MemoryReservation memory_{context_.memory};  // For the replies that are awaited.
   std::optional<Failure> failure_;
+  bool has_dropped_terms_ = false;          // `memory_` has the shortage.
   std::optional<Time> compute_start_time_;  // From the barrier until the caller's first reply.
 };
 

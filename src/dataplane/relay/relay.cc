@@ -13,6 +13,9 @@ constexpr std::uint16_t kDispatchLead = RecordHeader::kProgressCount / 8;
 // Few distinct priorities keep the records of a frame contiguous in memory.
 constexpr std::uint16_t kProgressPerPriority = RecordHeader::kProgressCount / 4;
 
+// The heap of an entry with a held sum or with unavailable slots.
+constexpr std::size_t kEntryHeapBytes = 64;
+
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
 std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress / kProgressPerPriority; }
@@ -69,6 +72,7 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
 Relay::~Relay() {
   *total_open_token_count_ -= open_token_count_ + transit_token_count_;
   CountHeldSums(-held_sum_count_, -held_sum_bytes_);
+  buffers_.entry_bytes -= entry_bytes_;
   if (--job_sums_.relay_count == 0) buffers_.job_sums.erase(JobId{GetTag().job});
   transport_.CloseStream(stream_);
 }
@@ -169,6 +173,8 @@ void Relay::HandleRecord(Port port, const ReceivedRecord& record) {
   const auto header = ReadHeader<CombineHeader>(record.head);
   const std::uint32_t handle = ReturnHandle(header.handle).GetEntryIndex();
   if (type == RecordType::kDelivered) {
+    if (payload.size() > sizeof(Delivery))
+      shortage_ = ReadHeader<MemoryShortage>(payload.subspan(sizeof(Delivery)));
     AddDelivery(handle, payload.empty() ? Delivery{header.slots} : ReadHeader<Delivery>(payload));
   } else if (type == RecordType::kUnavailable) {
     AddAnswer(handle, header.slots,
@@ -221,7 +227,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   const bool is_two_call = GetTag().is_two_call != 0;
   // A detour drops only the row. A host computes no terms that its queue would not take.
   const bool has_space =
-      !row.bytes.empty() &&
+      !row.bytes.empty() && HasEntrySpace(handle) &&
       std::ranges::all_of(children,
                           [&](const auto& child) { return HasQueueSpace(child.first); }) &&
       (local_slots.empty() || is_two_call || HasQueueSpace(parent_port));
@@ -270,6 +276,25 @@ bool Relay::HasSumSpace() {
          (counts_one_call_sums_ ? job_sums_.one_call_count : held_sum_count_) < config_.top_k;
 }
 
+// The table doubles, and keeps its last entry for drops. The entries of a two-call step stay until
+// all its tokens are delivered, so a later attempt would find no space either.
+bool Relay::HasEntrySpace(std::uint32_t handle) {
+  if (handle + 1 < admitted_entry_count_) return true;
+  const std::size_t byte_count = admitted_entry_count_ * (2 * sizeof(Entry) + kEntryHeapBytes);
+  if (GetTag().is_two_call == 0) {
+    if (!buffers_.entry_limit.HasSpace(buffers_.entry_bytes + byte_count)) return false;
+    buffers_.entry_bytes += byte_count;
+    entry_bytes_ += byte_count;
+  } else {
+    MemoryReservation memory(buffers_.memory);
+    if (!shortage_ && memory.AdmitBytes(byte_count, "a relay's entries"))
+      shortage_ = memory.GetShortage();
+    if (shortage_) return false;
+  }
+  admitted_entry_count_ *= 2;
+  return true;
+}
+
 void Relay::CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count) {
   held_sum_count_ += count;
   held_sum_bytes_ += byte_count;
@@ -299,6 +324,10 @@ void Relay::AddDelivery(std::uint32_t handle, const Delivery& delivery) {
   if (--entry.undelivered_count > 0) return;
   if (entry.parent_port == kLocalPort) {
     listener_.HandleTokenDelivered(*this, entry.parent_handle, total);
+  } else if (shortage_) {
+    SendToParent(
+        entry, RecordType::kDelivered, total.accepted_slots,
+        MakeHashedBytes(ConcatenateBytes({{ViewAsBytes(total), ViewAsBytes(*shortage_)}})));
   } else {
     SendToParent(entry, RecordType::kDelivered, total.accepted_slots,
                  (total.failed_slots | total.dropped_slots) == 0

@@ -42,8 +42,11 @@ struct Delivery {
 
 // The limits that the relays of one shard share.
 struct RelayBuffers {
-  RelayBuffers(MemoryAdmission& memory, const Time& now, int sharing_count)
-      : queue_limit(memory, now, sharing_count), sum_limit(memory, now, sharing_count) {}
+  RelayBuffers(MemoryAdmission& admission, const Time& now, int sharing_count)
+      : memory(admission),
+        queue_limit(memory, now, sharing_count),
+        sum_limit(memory, now, sharing_count),
+        entry_limit(memory, now, sharing_count) {}
 
   struct JobSums {
     std::size_t relay_count = 0;
@@ -51,8 +54,11 @@ struct RelayBuffers {
     std::ptrdiff_t one_call_count = 0;  // In the current epoch.
   };
 
+  MemoryAdmission& memory;
   BufferLimit queue_limit;
   BufferLimit sum_limit;
+  BufferLimit entry_limit;
+  std::size_t entry_bytes = 0;  // Of one-call steps, beyond the initial entries of each relay.
   std::ptrdiff_t held_sum_bytes = 0;
   std::unordered_map<JobId, JobSums> job_sums;  // Those sums, for each job that has a relay.
 };
@@ -98,6 +104,10 @@ class Relay {
   [[nodiscard]] StepStream& GetStream() const { return stream_; }
   [[nodiscard]] const StepTag& GetTag() const { return stream_.tag; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return open_token_count_; }
+  // Set once a two-call step does not fit this machine, or one below it in a tree. It follows each
+  // later Delivery to its source.
+  [[nodiscard]] const std::optional<MemoryShortage>& GetShortage() const { return shortage_; }
+  void SetShortage(const MemoryShortage& shortage) { shortage_ = shortage; }
   // From now on, `total_open_token_count` includes its open tokens instead of the previous total.
   void EndEpoch(std::size_t& total_open_token_count);
 
@@ -120,6 +130,8 @@ class Relay {
 
  private:
   static constexpr Port kLocalPort = kPortCount;
+  // They need no admission. One token may need an entry for each slot.
+  static constexpr std::uint32_t kInitialEntryCount = 2 * kMaxTopK;
 
   // One token that starts here, has a slot here or branches here.
   struct alignas(kCacheLineBytes) Entry {
@@ -145,6 +157,8 @@ class Relay {
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
   [[nodiscard]] bool HasQueueSpace(Port port);
   [[nodiscard]] bool HasSumSpace();
+  // True if the new entry `handle` may stay open.
+  [[nodiscard]] bool HasEntrySpace(std::uint32_t handle);
   // Both may be negative.
   void CountHeldSums(std::ptrdiff_t count, std::ptrdiff_t byte_count);
   void ClearSums(Entry& entry);
@@ -178,6 +192,9 @@ class Relay {
   bool counts_one_call_sums_;  // In `job_sums_`.
   std::ptrdiff_t held_sum_count_ = 0;
   std::ptrdiff_t held_sum_bytes_ = 0;
+  std::uint32_t admitted_entry_count_ = kInitialEntryCount;
+  std::size_t entry_bytes_ = 0;  // In `buffers_`.
+  std::optional<MemoryShortage> shortage_;
 };
 
 }  // namespace hulmesh

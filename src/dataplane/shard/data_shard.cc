@@ -198,16 +198,9 @@ void DataShard::HandleExpertCallsEnded(ConnectionId connection) {
   expert_host_.HandleExpertCallsEnded(connection);
 }
 
-// Each link has a minimum of its own, so that a slow one cannot stop the others.
-bool DataShard::HasBackupSpace(Port port) {
-  const auto get_byte_count = [&](Port queue_port) {
-    return context_.transport.GetQueue(queue_port).GetRelayedBackupByteCount();
-  };
-  if (backup_limit_.IsBelowMinimum(get_byte_count(port))) return true;
-  std::size_t byte_count = 0;
-  for (Port other_port = 0; other_port < kPortCount; ++other_port)
-    byte_count += get_byte_count(other_port);
-  return backup_limit_.HasSpace(byte_count);
+bool DataShard::HasRowSpace(std::size_t byte_count) {
+  return row_limit_.IsBelowMinimum(byte_count) ||
+         row_limit_.HasSpace(context_.transport.GetRowByteCount());
 }
 
 void DataShard::Poll() {

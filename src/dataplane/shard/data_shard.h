@@ -53,7 +53,7 @@ class DataShard final : private StepRecordHandler {
                                             ByteView record) override {
     return Relay::GetOwner(stream).ReplaceDetouredRecord(port, record);
   }
-  [[nodiscard]] bool HasBackupSpace(Port port) override;
+  [[nodiscard]] bool HasRowSpace(std::size_t byte_count) override;
 
   void Apply(shard_command::InstallSnapshot command);
   void Apply(shard_command::EndEpoch command);
@@ -79,7 +79,7 @@ class DataShard final : private StepRecordHandler {
 
   ShardContext context_;
   ExpertHost expert_host_{context_};
-  BufferLimit backup_limit_{context_.memory, context_.now, context_.sharing_count};
+  BufferLimit row_limit_{context_.memory, context_.now, context_.sharing_count};
   TwoCallSteps two_call_steps_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
   SourceSet active_sources_{context_};

@@ -160,8 +160,14 @@ void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
 
 void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
                                 const Delivery& delivery) {
-  if (source_ && source_->IsSendingThrough(relay))
-    source_->HandleTokenDelivered(source_handle, delivery);
+  if (!source_ || !source_->IsSendingThrough(relay)) return;
+  const std::optional<MemoryShortage>& shortage = relay.GetShortage();
+  if (!shortage) return source_->HandleTokenDelivered(source_handle, delivery);
+  source_->Fail(
+      Failure{FailureCode::kNoCapacity,
+              fmt::format("machine={} needs {} bytes of memory for the tokens and terms "
+                          "of other ranks, but its node has {} bytes available",
+                          shortage->machine, shortage->required_bytes, shortage->available_bytes)});
 }
 
 TwoCallHost& Step::OpenTwoCallHost() {

@@ -176,6 +176,7 @@ class Source {
   std::uint32_t refused_count_ = 0;
   std::uint64_t digest_ = 0;
   AttemptTable attempts_;
+  std::uint32_t admitted_attempt_count_ = 0;
   std::shared_ptr<SendWindow> window_;  // Until the source is over.
   const SendWindow::Calls::iterator window_call_;
   bool has_failed_ = false;

@@ -28,6 +28,10 @@ constexpr int kLongStepLatencyCount = 100;
 // for its last token, so a burst covers all that the job has in flight, and this many more.
 constexpr std::uint32_t kTokensPerHedge = 128;
 constexpr std::size_t kExtraHedgeCount = 256;
+// The batch's admission covers this many attempts. Their table doubles.
+constexpr std::uint32_t kInitialAttemptCount = 64;
+// The heap's overhead for a route, its backup paths, and the record of a token's retries.
+constexpr std::size_t kAttemptHeapBytes = 256;
 
 }  // namespace
 
@@ -108,6 +112,16 @@ void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
                             window_->GetGeneration(),
                             context_.now});
   SetStage(token_index, Stage::kSent);
+  if (handle + 1 >= std::max(admitted_attempt_count_, kInitialAttemptCount)) {
+    const std::size_t count = handle + 1;
+    std::optional<Failure> failure =
+        MemoryReservation(context_.memory)
+            .UseBytes(count * (2 * sizeof(Attempt) + kAttemptHeapBytes +
+                               route.nodes.size() * sizeof(RouteNode)),
+                      "the routes of its tokens in flight");
+    if (failure) return Fail(std::move(*failure));
+    admitted_attempt_count_ = 2 * count;
+  }
   thread_local Bytes encoded_route;
   EncodeRoute(route.nodes, GetExpertIds(token_index), batch_->GetWeights(token_index),
               encoded_route, round_->announced_counts);

@@ -1,6 +1,7 @@
 #include "dataplane/transport/byte_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hulmesh {
 namespace {
@@ -16,6 +17,18 @@ ChunkPool& ByteQueue::GetPool() {
 }
 
 void ByteQueue::Append(ByteView bytes, bool bypasses_cache) {
+  if (defers_chunks_) {
+    defers_chunks_ = heap_bytes_.size() + bytes.size() < kChunkBytes / 2;
+    if (defers_chunks_) {
+      heap_bytes_.insert(heap_bytes_.end(), bytes.begin(), bytes.end());
+      return;
+    }
+    AppendToChunks(std::exchange(heap_bytes_, Bytes()), bypasses_cache);
+  }
+  AppendToChunks(bytes, bypasses_cache);
+}
+
+void ByteQueue::AppendToChunks(ByteView bytes, bool bypasses_cache) {
   while (!bytes.empty()) {
     if (tail_size_ == kChunkBytes) AddTailChunk(bypasses_cache);
     const ByteView part = bytes.first(std::min(bytes.size(), kChunkBytes - tail_size_));
@@ -43,7 +56,18 @@ void ByteQueue::AddTailChunk(bool bypasses_cache) {
   }
 }
 
+// The bytes of many queues share a chunk, since a frame keeps its chunks until it is read.
+void ByteQueue::TakeHeapBytes(std::size_t size, ChunkedBytes& output) {
+  thread_local ChunkArena arena(GetPool());
+  const ChunkArena::Block block = arena.AllocateBlock(size);
+  CopyBytes(ByteView(heap_bytes_).first(size), block.bytes);
+  output.Append(block.chunk, {block.bytes, size});
+  heap_bytes_.erase(heap_bytes_.begin(), heap_bytes_.begin() + static_cast<std::ptrdiff_t>(size));
+  if (heap_bytes_.empty()) Clear();
+}
+
 void ByteQueue::Take(std::size_t size, ChunkedBytes& output) {
+  if (defers_chunks_ && size > 0) return TakeHeapBytes(size, output);
   while (size > 0) {
     const bool is_tail = head_.Get() == tail_;
     const std::size_t end = is_tail ? tail_size_ : kChunkBytes;
@@ -60,6 +84,7 @@ void ByteQueue::Take(std::size_t size, ChunkedBytes& output) {
 }
 
 void ByteQueue::Clear() {
+  if (std::exchange(defers_chunks_, false)) heap_bytes_ = Bytes();
   while (tail_ != nullptr) RemoveHeadChunk();
 }
 

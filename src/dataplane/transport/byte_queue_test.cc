@@ -20,6 +20,7 @@ TEST(ByteQueueTest, MatchesDequeUnderRandomAppendsAndTakes) {
     Bytes bytes(kSizes[random() % kSizes.size()]);
     if (random() % 2 == 0) {
       for (std::uint8_t& byte : bytes) byte = random();
+      if (index == 0 && expected[index].empty()) queues[index].DeferChunks();
       queues[index].Append(bytes, /*bypasses_cache=*/random() % 3 != 0);
       expected[index].insert(expected[index].end(), bytes.begin(), bytes.end());
       continue;
@@ -33,6 +34,17 @@ TEST(ByteQueueTest, MatchesDequeUnderRandomAppendsAndTakes) {
     expected[index].erase(expected[index].begin(), end);
     if (operation % 100 == 0) ChunkPool::ReleaseUnusedMemory();
   }
+}
+
+TEST(ByteQueueTest, DeferredQueuesShareTheirChunks) {
+  std::deque<ByteQueue> queues(1000);
+  ChunkedBytes taken;
+  for (ByteQueue& queue : queues) {
+    queue.DeferChunks();
+    queue.Append(Bytes(100), /*bypasses_cache=*/false);
+  }
+  for (ByteQueue& queue : queues) queue.Take(100, taken);
+  EXPECT_LE(taken.chunks.size(), 8U);
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kOtherBytesPerBulkByte = 15;
 
+// Each open call can have several buckets with a few bytes. Only this many get a chunk at once.
+constexpr std::size_t kMaxChunkedBucketCount = 16;
+
 // The parts of a head up to this size are joined, which is faster than hashing them one by one.
 constexpr std::size_t kStackHeadBytes = 4 << 10;
 
@@ -32,11 +35,11 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
   const std::uint64_t head_hash = head.size() == 1 ? HashBytes(head[0]) : HashParts(head);
   bucket.entries.Push({HashRecord(head_hash, payload), size, attributes.category,
                        attributes.outlives_epoch, attributes.allows_detour,
-                       attributes.wakes_receiver, attributes.is_relayed_backup});
+                       attributes.wakes_receiver, attributes.row_channel});
   for (const ByteView part : head) bucket.bytes.Append(part, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
-  if (attributes.is_relayed_backup) relayed_backup_byte_count_ += size;
+  channel_byte_counts_[static_cast<std::size_t>(attributes.row_channel)] += size;
   if (bucket.stream == nullptr) return;
   stream_byte_count_ += size;
   ++stream_record_count_;
@@ -46,7 +49,7 @@ LinkQueue::Entry LinkQueue::PopEntry(Bucket& bucket) {
   const Entry entry = bucket.entries.GetFront();
   bucket.entries.Pop();
   byte_count_ -= entry.size;
-  if (entry.is_relayed_backup) relayed_backup_byte_count_ -= entry.size;
+  channel_byte_counts_[static_cast<std::size_t>(entry.row_channel)] -= entry.size;
   if (bucket.stream != nullptr) {
     stream_byte_count_ -= entry.size;
     --stream_record_count_;
@@ -177,6 +180,7 @@ LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   if (key.traffic_class == TrafficClass::kStep)
     turns_.AddJob(key.job, stream != nullptr && stream->tag.has_high_priority != 0);
   Bucket& bucket = AllocateBucket();
+  if (order_.size() >= kMaxChunkedBucketCount) bucket.bytes.DeferChunks();
   bucket.key = key;
   bucket.stream = stream;
   order_.insert(order_.begin() + static_cast<std::ptrdiff_t>(index), &bucket);

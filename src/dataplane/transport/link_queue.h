@@ -44,8 +44,9 @@ struct RecordAttributes {
   bool outlives_epoch = false;
   bool allows_detour = false;
   bool wakes_receiver = false;  // Ends its batching delay.
-  bool is_relayed_backup = false;
-  // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
+  // The channel of a record that counts against the limit on stored rows, and otherwise kControl.
+  Channel row_channel = Channel::kControl;
+  // Within a step; lower is earlier. Each value in use can cost a partly filled chunk.
   std::uint16_t priority = 0;
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup or a fetch.
   JobId backup_job = 0;
@@ -96,7 +97,10 @@ class LinkQueue {
   // These two count the dispatch and combine records.
   [[nodiscard]] std::size_t GetStreamByteCount() const { return stream_byte_count_; }
   [[nodiscard]] std::size_t GetStreamRecordCount() const { return stream_record_count_; }
-  [[nodiscard]] std::size_t GetRelayedBackupByteCount() const { return relayed_backup_byte_count_; }
+  // Counts the records with this RecordAttributes::row_channel.
+  [[nodiscard]] std::size_t GetChannelByteCount(Channel channel) const {
+    return channel_byte_counts_[static_cast<std::size_t>(channel)];
+  }
 
   void Clear();
   void RemoveStream(const StepStream& stream);
@@ -119,7 +123,7 @@ class LinkQueue {
     bool outlives_epoch : 1;
     bool allows_detour : 1;
     bool wakes_receiver : 1;
-    bool is_relayed_backup : 1;
+    Channel row_channel;
   };
   // The records of one key and stream, oldest first.
   struct Bucket {
@@ -148,7 +152,7 @@ class LinkQueue {
   std::size_t byte_count_ = 0;
   std::size_t stream_byte_count_ = 0;
   std::size_t stream_record_count_ = 0;
-  std::size_t relayed_backup_byte_count_ = 0;
+  std::array<std::size_t, static_cast<std::size_t>(Channel::kDetour)> channel_byte_counts_{};
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
   JobTurns turns_{kTurnBytes, kBurstBytes};  // Has the jobs with buckets of TrafficClass::kStep.

@@ -31,6 +31,15 @@ class TestNetwork {
       return stream;
     }
 
+    // A message of over one byte is rows, which a full buffer drops.
+    [[nodiscard]] std::optional<Bytes> RemoveRows(ByteView message) override {
+      return message.size() > 1 ? std::optional(Bytes()) : std::nullopt;
+    }
+    [[nodiscard]] bool HasRowSpace(std::size_t byte_count) override {
+      return byte_count < max_row_bytes;
+    }
+
+    std::size_t max_row_bytes = SIZE_MAX;
     std::unique_ptr<Transport> transport;
     std::vector<Bytes> messages;
     std::function<void(StepStream&, Port, const ReceivedRecord&)> handle_step_record =

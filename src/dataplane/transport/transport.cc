@@ -8,6 +8,8 @@
 namespace hulmesh {
 namespace {
 
+constexpr std::array kRowChannels{Channel::kBackup, Channel::kFetch, Channel::kBulk};
+
 ByteCategory GetCategory(Channel channel) {
   return channel == Channel::kControl ? ByteCategory::kControl : ByteCategory::kStorage;
 }
@@ -39,9 +41,13 @@ ByteView GetRoutedContent(ByteView record) {
   return record.subspan(offset);
 }
 
-bool IsBackupRecord(ByteView record) {
-  return ReadHeader<RecordHeader>(record).GetType() == RecordType::kRouted &&
-         ReadHeader<RoutedHeader>(record).channel == Channel::kBackup;
+Channel SelectRowChannel(Channel channel) {
+  return std::ranges::count(kRowChannels, channel) > 0 ? channel : Channel::kControl;
+}
+
+std::size_t GetChannelHeaderBytes(Channel channel) {
+  if (channel == Channel::kDetour) return sizeof(DetourHeader);
+  return channel == Channel::kBackup ? sizeof(BackupHeader) : 0;
 }
 
 }  // namespace
@@ -217,7 +223,9 @@ RecordAttributes Transport::ClassifyRecord(ByteView record) {
   RecordAttributes attributes;
   const RecordType type = ReadHeader<RecordHeader>(record).GetType();
   if (type == RecordType::kRouted) {
-    ClassifyRouted(ReadHeader<RoutedHeader>(record).channel, GetRoutedContent(record), attributes);
+    const Channel channel = ReadHeader<RoutedHeader>(record).channel;
+    ClassifyRouted(channel, GetRoutedContent(record), attributes);
+    attributes.row_channel = SelectRowChannel(channel);
   } else if (type == RecordType::kEpochMessage) {
     attributes.wakes_receiver = true;
   } else {
@@ -247,6 +255,9 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
                            header.sender < config_.GetMachineCount() &&
                            header.channel <= Channel::kDetour && record.size() <= kMaxRecordBytes,
                        "routed record is malformed");
+  // A tunnel has dropped the rows, and kept the record for its number.
+  if (content.empty() && (header.channel == Channel::kFetch || header.channel == Channel::kBulk))
+    return;
   if (header.next_hop < header.hop_count) {
     ForwardRouted(header, record.subspan(sizeof(header), header.hop_count), content, stream);
     return;
@@ -270,47 +281,75 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   HandleRecords(detour.arrival_port, {{SplitRecord(inner)}}, stream, number);
 }
 
-Bytes Transport::RemoveBackupRows(ByteView record) {
-  const ByteView message = GetRoutedContent(record).subspan(sizeof(BackupHeader));
-  const Bytes replacement = listener_.RemoveBackupRows(message);
-  if (replacement.empty()) return {};
-  Bytes bytes = ConcatenateBytes({{record.first(record.size() - message.size()), replacement}});
-  StoreUnaligned(bytes.data(), RecordHeader(RecordType::kRouted, bytes.size()));
+std::size_t Transport::GetRowByteCount() const {
+  std::size_t byte_count = 0;
+  for (const Link& link : links_) {
+    for (const Channel channel : kRowChannels)
+      byte_count += link.queue.GetChannelByteCount(channel);
+    for (const Sequence& sequence : link.sequences) byte_count += sequence.early_byte_count;
+  }
+  return byte_count;
+}
+
+std::optional<Bytes> Transport::ReplaceMessage(ByteView message, std::size_t byte_count) {
+  if (message.empty() || step_handler_ == nullptr || step_handler_->HasRowSpace(byte_count))
+    return std::nullopt;
+  return listener_.RemoveRows(message);
+}
+
+std::optional<Bytes> Transport::ReplaceRecord(ByteView record, std::size_t byte_count) {
+  ByteView trailer = record;
+  record = TakeRecord(trailer);
+  const ByteView message = GetRoutedContent(record).subspan(
+      GetChannelHeaderBytes(ReadHeader<RoutedHeader>(record).channel));
+  const std::optional<Bytes> replacement = ReplaceMessage(message, byte_count);
+  if (!replacement) return std::nullopt;
+  Bytes bytes =
+      ConcatenateBytes({{record.first(record.size() - message.size()), *replacement, trailer}});
+  StoreUnaligned(bytes.data(), RecordHeader(RecordType::kRouted, bytes.size() - trailer.size()));
   return bytes;
 }
 
+// Each link has a minimum for each channel, so a slow link stops no other, and a repair no backup.
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
                               StepStream* stream, ByteView suffix) {
   const Port port = path[header.next_hop++];
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
-  const bool is_detour = header.channel == Channel::kDetour;
-  const auto lacks_backup_space = [&] {
-    return step_handler_ != nullptr && !step_handler_->HasBackupSpace(port);
-  };
+  const std::vector<Port>& tunnel_path = links_[port].tunnel_path;
+  const LinkQueue& queue =
+      links_[IsOrdered(header.channel) && !tunnel_path.empty() ? tunnel_path.front() : port].queue;
+  const std::size_t header_bytes = GetChannelHeaderBytes(header.channel);
   RecordAttributes record;
-  Bytes replacement;  // Of what follows the channel's header.
-  if (is_detour) {
+  std::optional<Bytes> replacement;  // Of what follows the channel's header.
+  if (header.channel == Channel::kDetour) {
     const std::uint16_t priority = ReadHeader<DetourHeader>(content).priority;
-    const ByteView inner = content.subspan(sizeof(DetourHeader));
-    record = ClassifyRecord(inner);
+    const ByteView inner = content.subspan(header_bytes);
+    ByteView trailer = inner;
+    record = ClassifyRecord(TakeRecord(trailer));
     record.allows_detour = false;
-    record.is_relayed_backup = IsBackupRecord(inner);
-    if (record.is_relayed_backup && lacks_backup_space()) replacement = RemoveBackupRows(inner);
+    if (record.row_channel != Channel::kControl)
+      replacement = ReplaceRecord(inner, queue.GetChannelByteCount(record.row_channel));
     if (record.category == ByteCategory::kDispatch || record.category == ByteCategory::kCombine) {
       if (stream == nullptr) return;
       record.priority = priority;
       record.stream = stream;
-      replacement = step_handler_->ReplaceDetouredRecord(*stream, port, inner);
+      Bytes bytes = step_handler_->ReplaceDetouredRecord(*stream, port, inner);
+      if (!bytes.empty()) replacement = std::move(bytes);
     }
   } else {
     ClassifyRouted(header.channel, content, record);
-    record.is_relayed_backup = header.channel == Channel::kBackup && header.next_hop > 1;
-    if (record.is_relayed_backup && lacks_backup_space())
-      replacement = listener_.RemoveBackupRows(content.subspan(sizeof(BackupHeader)));
+    // The batch's admission covers the machine's own backups.
+    if (header.channel != Channel::kBackup || header.next_hop > 1)
+      record.row_channel = SelectRowChannel(header.channel);
+    if (record.row_channel != Channel::kControl) {
+      replacement = ReplaceMessage(suffix.empty() ? content.subspan(header_bytes) : suffix,
+                                   queue.GetChannelByteCount(record.row_channel));
+    }
+    if (replacement && replacement->empty()) return;
   }
-  if (!replacement.empty()) {
-    content = content.first(is_detour ? sizeof(DetourHeader) : sizeof(BackupHeader));
-    suffix = replacement;
+  if (replacement) {
+    content = content.first(header_bytes);
+    suffix = *replacement;
     header.header = {RecordType::kRouted,
                      sizeof(header) + path.size() + content.size() + suffix.size()};
   }

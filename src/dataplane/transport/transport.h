@@ -26,9 +26,11 @@ class TransportListener {
 
   virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
-  // Returns what a relay without space forwards instead of another machine's backup message, or no
-  // bytes to keep that.
-  [[nodiscard]] virtual Bytes RemoveBackupRows(ByteView /*message*/) { return {}; }
+  // Returns what a full buffer takes instead of a message of a backup, a fetch or a repair, or
+  // std::nullopt to keep that. No bytes drop the message of a fetch or a repair.
+  [[nodiscard]] virtual std::optional<Bytes> RemoveRows(ByteView /*message*/) {
+    return std::nullopt;
+  }
 };
 
 // A record of a frame whose checksum is correct.
@@ -64,8 +66,8 @@ class StepRecordHandler {
                                                     ByteView /*record*/) {
     return {};
   }
-  // True if the queue of `port` takes a further backup of another machine.
-  [[nodiscard]] virtual bool HasBackupSpace(Port /*port*/) { return true; }
+  // True if a buffer that has `byte_count` of Transport::GetRowByteCount takes further rows.
+  [[nodiscard]] virtual bool HasRowSpace(std::size_t /*byte_count*/) { return true; }
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
@@ -124,6 +126,9 @@ class Transport {
     for (const Link& link : links_) byte_count += link.queue.GetStreamByteCount();
     return byte_count;
   }
+  // Returns the size of the records of fetches, repairs and other machines' backups that wait in
+  // the queues, or behind a tunnel for earlier records.
+  [[nodiscard]] std::size_t GetRowByteCount() const;
 
   // Returns the ports of the degraded links whose detours or tunnels cross one of the ascending
   // `links`, or pass through one of `relays`.
@@ -154,6 +159,7 @@ class Transport {
     std::uint64_t sent_count = 0;
     std::uint64_t received_count = 0;
     std::map<std::uint64_t, Bytes> early_records;  // By number.
+    std::size_t early_byte_count = 0;
   };
   struct Link {
     [[nodiscard]] Sequence& GetSequence(TrafficClass traffic_class) {
@@ -195,8 +201,10 @@ class Transport {
   // The record continues with `suffix`; `content` includes the channel's header.
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream,
                      ByteView suffix = {});
-  // Returns a routed backup record without its rows, or no bytes if it has none.
-  [[nodiscard]] Bytes RemoveBackupRows(ByteView record);
+  // Both return std::nullopt unless a buffer with `byte_count` has no space for the rows of a
+  // message or a routed record. The second keeps the bytes that follow the record.
+  [[nodiscard]] std::optional<Bytes> ReplaceMessage(ByteView message, std::size_t byte_count);
+  [[nodiscard]] std::optional<Bytes> ReplaceRecord(ByteView record, std::size_t byte_count);
   // Returns true if only a detour may send the front record of `port`.
   [[nodiscard]] bool IsWaitingForDetour(Port port) const;
   [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;

@@ -41,9 +41,16 @@ void Transport::EnqueueInOrder(Port port, const RecordAttributes& attributes, Re
 }
 
 void Transport::DeliverInOrder(Port port, ByteView record, std::optional<std::uint64_t> number) {
-  Sequence& sequence = links_[port].GetSequence(ClassifyRecord(record).traffic_class);
+  const RecordAttributes attributes = ClassifyRecord(record);
+  Sequence& sequence = links_[port].GetSequence(attributes.traffic_class);
+  // All ordered records of a traffic class are alike in this.
+  const bool counts_bytes = attributes.row_channel != Channel::kControl;
   if (number.value_or(sequence.received_count) != sequence.received_count) {
-    sequence.early_records.emplace(*number, Bytes(record.begin(), record.end()));
+    std::optional<Bytes> bytes;
+    if (counts_bytes) bytes = ReplaceRecord(record, sequence.early_byte_count);
+    if (!bytes) bytes.emplace(record.begin(), record.end());
+    if (counts_bytes) sequence.early_byte_count += bytes->size();
+    sequence.early_records.emplace(*number, std::move(*bytes));
     return;
   }
   for (Bytes next_record;; record = next_record) {
@@ -56,6 +63,7 @@ void Transport::DeliverInOrder(Port port, ByteView record, std::optional<std::ui
     auto entry = sequence.early_records.extract(sequence.received_count);
     if (entry.empty()) return;
     next_record = std::move(entry.mapped());
+    if (counts_bytes) sequence.early_byte_count -= next_record.size();
   }
 }
 

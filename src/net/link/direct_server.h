@@ -4,6 +4,7 @@
 #include <map>
 
 #include "net/link/direct_stream.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 
@@ -13,7 +14,7 @@ class DirectServer {
   // Each call must lead to one SendResponse, which may precede its return.
   using RequestHandler = std::function<void(std::uint64_t request_id, ByteView message)>;
   // Bounds the memory of the responses.
-  static constexpr std::size_t kMaxRequestCount = 64;
+  static constexpr std::size_t kMaxRequestCount = kMaxServedDirectRequestCount;
 
   // Takes an authenticated connection. Closes it if kMaxRequestCount requests are pending, and the
   // peer then dials again.

@@ -373,6 +373,12 @@ void BackupHolder::BeginCopy(PendingCopy& copy, const BackupId& id, const Backup
         copy.rank,
         BackupReply{id, is_stalled ? BackupStatus::kDiskStalled : BackupStatus::kDiskSlow});
   }
+  if (const std::optional<Failure> failure = peers_.AdmitCopy(copy.row_count)) {
+    copy.is_refused = true;
+    return peers_.SendBackupMessage(
+        copy.rank,
+        BackupReply{.id = id, .status = BackupStatus::kDiskFull, .memory_error = failure->message});
+  }
   copy.initial_busy_time = store_.GetLog().GetDiskBusyTime();
   copy.number = store_.BeginCopy(copy.row_count);
   if (!copy.number) return RefuseCopy(copy, id);

@@ -49,9 +49,10 @@ bool BackupSource::Backup::IsConfirmed() const {
              holders, [](const Holder& holder) { return holder.state == HolderState::kConfirmed; });
 }
 
-Duration BackupSource::Backup::GetOverdueWait() const {
-  return shortest_disk_time ? std::max(kSlowSyncTime, kSlowFactor * *shortest_disk_time)
-                            : kDiskTimeout;
+// Without a confirmation, a probe must still show that a candidate's disk is not the saturated one.
+bool BackupSource::Backup::IsLate(const Holder& holder, Duration wait) const {
+  return holder.sync_wait >= kSlowSyncTime &&
+         wait >= (shortest_disk_time ? kSlowFactor * *shortest_disk_time : kDiskTimeout);
 }
 
 bool BackupSource::Backup::HasFastProbe(MachineId machine, Duration wait) const {
@@ -189,9 +190,11 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
     if (std::exchange(holder->disk_milliseconds, reply.disk_milliseconds) !=
         reply.disk_milliseconds)
       holder->progress_wait = wait;
-    holder->sync_wait = backup.shortest_disk_time ? wait : wait - holder->progress_wait;
+    holder->sync_wait = backup.shortest_disk_time
+                            ? wait
+                            : std::max(holder->sync_wait, wait - holder->progress_wait);
     if (wait >= kDiskTimeout) slow_disks_.ListDisk(sender);
-    const bool is_late = holder->sync_wait >= backup.GetOverdueWait();
+    const bool is_late = backup.IsLate(*holder, wait);
     if (is_late && backup.shortest_disk_time) slow_disks_.AvoidDisk(sender);
     if (reply.status == BackupStatus::kConfirmed) {
       backup.shortest_disk_time =
@@ -474,6 +477,7 @@ void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
     backup.full_disks.Insert(machine);
     backup.last_full_disk = machine;
     backup.free_bytes = reply.free_bytes;
+    backup.memory_error = reply.memory_error;
   }
   if (!backup.is_awaiting_space) RestoreHolders(backup);
   ReplaceOverdueHolders(backup);
@@ -500,6 +504,11 @@ void BackupSource::RequestSpace(Backup& backup) {
 void BackupSource::RestoreHolders(Backup& backup) {
   if (AddHolders(backup, HolderState::kAwaitingInventory)) return ConfirmIfComplete(backup);
   if (backup.may_get_space) return RequestSpace(backup);
+  if (!backup.memory_error.empty()) {
+    return FailBackup(backup, {FailureCode::kNoCapacity,
+                               backup.memory_error + "; raise its limit on memory, or free some "
+                                                     "with `hulmesh results release`"});
+  }
   FailBackup(
       backup,
       {FailureCode::kNoCapacity,

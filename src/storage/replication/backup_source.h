@@ -62,8 +62,9 @@ class BackupSource {
   struct Holder {
     MachineId machine = 0;
     HolderState state = HolderState::kAwaitingInventory;
-    // The wait of its seal for the sync. Until a holder has confirmed, only the part since its disk
-    // last completed a write counts, because a saturated device is slow but does not stall.
+    // The wait of its seal for the sync. Until a holder has confirmed, only the longest part in
+    // which its disk completed no write counts, because a saturated device is slow but does not
+    // stall.
     Duration sync_wait{};
     Duration progress_wait{};             // The wait at which `disk_milliseconds` last changed.
     std::uint32_t disk_milliseconds = 0;  // As last reported.
@@ -101,6 +102,7 @@ class BackupSource {
     std::map<MachineId, ProbeResult> probe_results;  // Of those that have answered.
     MachineId last_full_disk = kNoMachine;
     std::uint64_t free_bytes = 0;                // Of `last_full_disk`.
+    std::string memory_error;                    // The same.
     int reclamation_count = 0;                   // That it has requested.
     bool is_awaiting_space = false;              // Its holders do not suffice until one has ended.
     bool may_get_space = true;                   // A further one is worth a request.
@@ -114,7 +116,8 @@ class BackupSource {
     [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
     [[nodiscard]] bool IsConfirmed() const;
     // Returns the wait for a sync after which a holder is overdue.
-    [[nodiscard]] Duration GetOverdueWait() const;
+    // `wait` is that of the holder's seal so far.
+    [[nodiscard]] bool IsLate(const Holder& holder, Duration wait) const;
     // Returns whether `machine` has answered a probe, and would need far less than `wait` for a
     // copy.
     [[nodiscard]] bool HasFastProbe(MachineId machine, Duration wait) const;

@@ -325,6 +325,25 @@ TEST(BackupTest, FullDisksAreSkippedEvenOnTheSource) {
   EXPECT_EQ(cluster.GetFetchStatus(0, step, 0), FetchStatus::kOk);
 }
 
+TEST(BackupTest, MachinesWithoutMemoryForAnIndexTakeNoCopy) {
+  TestStoreCluster cluster;
+  const Failure refusal{FailureCode::kNoCapacity, "no memory"};
+  for (const MachineId id : {0, 1}) cluster.machines[id].copy_refusal = refusal;
+  const JobId job = cluster.CreateJob();
+  cluster.CommitStep(job, {0});
+  cluster.Kill(2);
+  cluster.BeginEpoch();
+  const CallId call = cluster.GetNextCall(job);
+  cluster.StoreResults(call, 0, 5);
+  cluster.Run(std::chrono::seconds(3));
+  EXPECT_THAT(cluster.GetState(call, 0).failure.value().message, HasSubstr(refusal.message));
+  for (const MachineId id : {0, 1})
+    EXPECT_THAT(ListDurableCopies(cluster.machines[id].disk), SizeIs(0));
+  cluster.machines[1].copy_refusal.reset();
+  cluster.Run(std::chrono::seconds(3));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+}
+
 TEST(BackupTest, StepFailsIfTheOnlyOtherRackIsFull) {
   ClusterConfig config = MakeTestConfig();
   config.host_indexes = {0, 1, 2, 3};
@@ -343,6 +362,29 @@ TEST(BackupTest, StepFailsIfTheOnlyOtherRackIsFull) {
   cluster.BeginEpoch();
   const StepId step = cluster.CommitStep(job, {0}, true, 10000);
   EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kOk);
+}
+
+TEST(BackupTest, StepFailsOnlyIfTheDisksWithSpaceSpanTooFewHosts) {
+  ClusterConfig config = MakeTestConfig();
+  config.host_indexes = {0, 0, 1, 2};
+  for (config.copy_count = 2; config.copy_count <= 3; ++config.copy_count) {
+    for (unsigned free_mask = 0; free_mask < 1U << 4U; ++free_mask) {
+      TestStoreCluster cluster(config);
+      std::set<int> free_hosts;
+      for (MachineId id = 0; id < 4; ++id) {
+        if (((free_mask >> id) & 1U) != 0) {
+          free_hosts.insert(config.host_indexes[id]);
+        } else {
+          cluster.machines[id].disk.SetCapacity(0);
+        }
+      }
+      const CallId call = cluster.GetNextCall(cluster.CreateJob());
+      cluster.StoreResults(call, 0, 3000);
+      cluster.Run(std::chrono::seconds(1));
+      EXPECT_EQ(cluster.GetState(call, 0).is_confirmed, std::ssize(free_hosts) >= config.copy_count)
+          << "copy_count=" << config.copy_count << " free_mask=" << free_mask;
+    }
+  }
 }
 
 TEST(BackupTest, StepThatFitsNoDisksFailsWithBothNumbersAndDropsNothing) {

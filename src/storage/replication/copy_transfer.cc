@@ -2,18 +2,19 @@
 
 #include <utility>
 
+#include "storage/replication/read_window.h"
+
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMinWindowBytes = 256 << 10;
-constexpr std::uint8_t kMaxWindowExponent = 4;
+constexpr std::size_t kMaxWindowBytes = 4 << 20;
+// After a drop, each complete window adds a chunk, or this fraction of itself if that is more.
+constexpr std::size_t kWindowGrowthDivisor = 8;
 // A fetch's window grows only from this round trip on.
 constexpr Duration kLongRoundTripTime = std::chrono::milliseconds(20);
-// A link sends a message whole, so a larger one would delay control messages.
-constexpr std::size_t kChunkBytes = 8 << 10;
 constexpr std::size_t kMaxUnreadBytes = 1 << 20;
 constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
-// No event says that the link queues have drained.
+// No event says that memory has become free.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(1);
 
 // The last timeout is unlimited, since the requester would repeat that attempt without a delay.
@@ -32,11 +33,12 @@ void CopyTransfer::Download::AddRow(const Seal& seal, const StoredRow& row) {
 }
 
 void CopyTransfer::Download::ResizeWindow(Duration window_duration) {
+  if (window_bytes < kInitialWindowBytes) return;
   min_window_duration = std::min(min_window_duration, window_duration);
   const bool is_latency_bound =
       min_window_duration >= kLongRoundTripTime && window_duration <= min_window_duration * 3 / 2;
-  window_exponent =
-      std::clamp<int>(window_exponent + (is_latency_bound ? 1 : -1), 0, kMaxWindowExponent);
+  window_bytes = std::clamp(is_latency_bound ? 2 * window_bytes : window_bytes / 2,
+                            kInitialWindowBytes, kMaxWindowBytes);
 }
 
 void CopyTransfer::EndEpoch() {
@@ -103,8 +105,9 @@ void CopyTransfer::StartRead(const ReplyAddress& address, const ReadRequest& req
   reads_.push_back({address, timeout});
   const RowChunk chunk{request.download_id, *store_.FindSeal(*number),
                        MixBits(incarnation_) + *number, request.row_index};
-  const std::size_t window_bytes = kMinWindowBytes
-                                   << std::min(request.window_exponent, kMaxWindowExponent);
+  const std::size_t window_bytes =
+      FitReadWindow(environment_, std::min<std::size_t>(request.window_bytes, kMaxWindowBytes),
+                    /*window_count=*/1, read_bytes_);
   read_bytes_ += window_bytes;
   store_.StartRead(*number, request.row_index, window_bytes,
                    [=, this](std::optional<std::span<const StoredRow>> rows) {
@@ -123,8 +126,9 @@ void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
   Download& download = found->second;
   if (!download.order_id) download.order_id = chunk.order_id;
   download.has_order_changed |= download.order_id != chunk.order_id;
-  // The chunk before it may have been lost at the end of an epoch.
+  // The chunk before it may have been dropped, or lost at the end of an epoch.
   if (download.has_order_changed || chunk.row_index != download.row_count) return;
+  download.first_byte_count += chunk.rows.size();
   for (Reader reader(chunk.rows); !reader.GetRemainingBytes().empty();) {
     download.AddRow(chunk.seal, reader.Take<StoredRow>());
   }
@@ -167,7 +171,7 @@ void CopyTransfer::SendWindow(const ReplyAddress& address, StoragePriority prior
   for (const StoredRow& row : rows) {
     Writer(bytes).Write(row);
     ++row_index;
-    if (bytes.size() < kChunkBytes && &row != &rows.back()) continue;
+    if (bytes.size() < kRowChunkBytes && &row != &rows.back()) continue;
     chunk.rows = bytes;
     peers_.SendNotice(address.machine, chunk, priority);
     chunk.row_index = row_index;
@@ -191,22 +195,34 @@ void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   Download& download = downloads_.at(download_id);
   const DownloadRequest& request = download.request;
   download.has_window_ended = false;
-  if (request.connection ? environment_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes
-                         : store_.IsBacklogged()) {
+  download.buffered_bytes =
+      request.connection ? environment_.GetBufferedBytes(*request.connection) : 0;
+  std::size_t total_bytes = 0;
+  for (const auto& [id, other] : downloads_) total_bytes += other.buffered_bytes;
+  // A client that has read all its output gets a chunk whatever the memory, so no other stops it.
+  if (request.connection
+          ? environment_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes ||
+                (download.buffered_bytes > 0 && !environment_.HasReadMemory(total_bytes))
+          : store_.IsBacklogged()) {
     download.pause_time = std::min(download.pause_time, now_);
     return;
   }
+  const auto window_bytes = static_cast<std::uint32_t>(FitReadWindow(
+      environment_, request.direct_key ? kMaxDirectWindowBytes : download.window_bytes,
+      /*window_count=*/1, total_bytes));
+  download.buffered_bytes += window_bytes;
+  download.first_byte_count = 0;
   download.pause_time = kNever;
   download.request_time = now_;
   if (request.direct_key) {
     return peers_.SendDirectQuery(
-        request.holder, DirectReadQuery{*request.direct_key, download.row_count},
+        request.holder, DirectReadQuery{*request.direct_key, download.row_count, window_bytes},
         std::bind_front(&CopyTransfer::HandleDirectWindow, this, download_id));
   }
   peers_.SendRequest(
       request.holder,
-      ReadRequest{download_id, request.id, download.row_count, request.timeout_count,
-                  download.window_exponent, request.connection.has_value()},
+      ReadRequest{download_id, request.id, download.row_count, request.timeout_count, window_bytes,
+                  request.connection.has_value()},
       std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
 }
 
@@ -238,6 +254,15 @@ void CopyTransfer::HandleWindowEnd(std::uint64_t download_id, std::uint32_t firs
   if (download.has_order_changed) return EndDownload(download_id, DownloadStatus::kInterrupted);
   const Seal& seal = *reply.seal;
   if (reply.end_row_index > first_index && download.row_count < seal.row_count) {
+    // The rows after a dropped one are useless, so the window shrinks to those before it.
+    if (download.row_count < reply.end_row_index) {
+      download.window_bytes = std::max(download.first_byte_count, kRowChunkBytes);
+      return RequestWindow(download_id);
+    }
+    if (std::size_t& size = download.window_bytes; size < kInitialWindowBytes) {
+      size = std::min(size + std::max(kRowChunkBytes, size / kWindowGrowthDivisor),
+                      kInitialWindowBytes);
+    }
     if (!download.request.connection) return RequestWindow(download_id);
     download.has_window_ended = true;
     return;

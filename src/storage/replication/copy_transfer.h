@@ -28,7 +28,8 @@ enum class DownloadStatus : std::uint8_t {
 };
 
 // Moves committed copies between machines, for fetches and for repair. The receiver pulls one
-// window at a time, and continues in the next epoch.
+// window at a time, asks again for the rows that a link queue has dropped, and continues in the
+// next epoch.
 class CopyTransfer {
  public:
   struct DownloadRequest {
@@ -69,6 +70,8 @@ class CopyTransfer {
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
+  static constexpr std::size_t kInitialWindowBytes = 256 << 10;
+
   struct Download {
     DownloadRequest request;
     std::uint32_t row_count = 0;
@@ -76,14 +79,17 @@ class CopyTransfer {
     std::optional<std::uint64_t> order_id;
     bool has_order_changed = false;
     Time pause_time = kNever;  // Since when it has waited for its connection or the disk.
+    std::size_t window_bytes = kInitialWindowBytes;
+    std::size_t first_byte_count = 0;  // Of the open window's rows, up to the first dropped one.
+    std::size_t buffered_bytes = 0;    // The open window, and the client's output when it began.
     // The remaining fields serve only downloads with a connection.
     bool has_window_ended = false;  // The next Poll measures its duration, and requests the next.
-    std::uint8_t window_exponent = 0;
     Time request_time{};
     Duration min_window_duration = kNever;
 
     void AddRow(const Seal& seal, const StoredRow& row);
-    // Doubles the window while its duration is mostly latency, and otherwise halves it.
+    // From kInitialWindowBytes on, doubles the window while its duration is mostly latency, and
+    // otherwise halves it.
     void ResizeWindow(Duration window_duration);
   };
   struct PendingRead {

@@ -45,12 +45,12 @@ TEST(CopyTransferTest, HolderWithoutMemoryReadsOnlyOnceItHasSome) {
   cluster.Run();
   const StepId step = cluster.Decide(call, {0});
   cluster.Run();
-  for (auto& machine : cluster.machines) machine.has_read_memory = false;
+  for (auto& machine : cluster.machines) machine.read_limit_bytes = 0;
   cluster.bulk_bytes = 0;
   cluster.machines[3].store->HandleFetch(1, {1, step, 0});
   cluster.Run(100ms);
   EXPECT_EQ(cluster.bulk_bytes, 0U);
-  for (auto& machine : cluster.machines) machine.has_read_memory = true;
+  for (auto& machine : cluster.machines) machine.read_limit_bytes = SIZE_MAX;
   cluster.Run(10ms);
   EXPECT_EQ(cluster.TakeFetched(3).value().rows.size(), 100U);
 }
@@ -70,6 +70,50 @@ TEST(CopyTransferTest, ClientOfADelayedFetchGetsHeartbeatsOnlyWhileTheHolderAnsw
   EXPECT_EQ(count_heartbeats(), 2U);
   for (const MachineId holder : {0, 1, 2}) cluster.machines[holder].store.reset();
   EXPECT_EQ(count_heartbeats(), 0U);
+}
+
+// Stores a result of rank 0 with about 1.5 MB. Machine 3 has no copy.
+StepId CommitLargeResult(TestStoreCluster& cluster) {
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0}, true, 10000);
+  cluster.Run();
+  cluster.bulk_bytes = 0;
+  return step;
+}
+
+TEST(CopyTransferTest, FetchAndRepairPassARelayThatDropsRows) {
+  TestStoreCluster cluster;
+  const StepId step = CommitLargeResult(cluster);
+  cluster.machines[3].store->HandleFetch(1, {1, step, 0});
+  cluster.Run();
+  ASSERT_EQ(cluster.TakeFetched(3).value().reply.status, FetchStatus::kOk);
+  const std::size_t copy_bytes = std::exchange(cluster.bulk_bytes, 0);
+
+  cluster.relay_limit_bytes = 40 << 10;
+  cluster.machines[3].store->HandleFetch(1, {1, step, 0});
+  cluster.Run();
+  const TestStoreCluster::Fetched fetched = cluster.TakeFetched(3).value();
+  EXPECT_EQ(fetched.reply.status, FetchStatus::kOk);
+  EXPECT_EQ(fetched.rows.size(), 10000U);
+  EXPECT_GT(cluster.bulk_bytes, copy_bytes);
+  EXPECT_LT(cluster.bulk_bytes, copy_bytes * 3 / 2);
+
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  cluster.Run();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+}
+
+TEST(CopyTransferTest, FetchesOfClientsThatDoNotReadShareOneLimit) {
+  constexpr std::size_t kLimitBytes = 512 << 10;
+  TestStoreCluster cluster;
+  const StepId step = CommitLargeResult(cluster);
+  TestStoreCluster::Machine& machine = cluster.machines[3];
+  machine.read_limit_bytes = kLimitBytes;
+  machine.is_client_paused = true;
+  for (ConnectionId connection = 1; connection <= 32; ++connection)
+    machine.store->HandleFetch(connection, {1, step, 0});
+  cluster.Run(100ms);
+  EXPECT_LT(machine.client_bytes.size(), 2 * kLimitBytes);
 }
 
 TEST(CopyTransferTest, WindowOfAFetchStaysSmallAtAShortRoundTrip) {

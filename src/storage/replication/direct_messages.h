@@ -71,7 +71,8 @@ struct DirectReadQuery {
   };
   CopyKey key;
   std::uint32_t row_index = 0;
-  HULMESH_FIELDS(key, row_index)
+  std::uint32_t window_bytes = 0;  // As in ReadRequest. The receiver may reduce it.
+  HULMESH_FIELDS(key, row_index, window_bytes)
 };
 
 // Asks for the sealed copies for which the receiver has no receipt.

@@ -2,12 +2,10 @@
 
 #include <map>
 
+#include "protocol/limits.h"
+#include "storage/replication/read_window.h"
+
 namespace hulmesh {
-namespace {
-
-constexpr std::size_t kWindowBytes = 1 << 20;
-
-}  // namespace
 
 void DirectReadService::HandleRequest(std::uint64_t request_id, ByteView message) {
   DirectRequest request;
@@ -54,8 +52,12 @@ void DirectReadService::AnswerQuery(std::uint64_t request_id, const DirectReadQu
   const std::optional<SealRecord> record = FindCopies({&query.key, 1}).front();
   if (!record) return environment_.SendDirectResponse(request_id, Encode(DirectReadQuery::Reply{}));
   const CopyNumber number = record->copy;
+  // Each of the open requests may hold such a window, until its sender has read the response.
+  const std::size_t window_bytes =
+      FitReadWindow(environment_, std::min<std::size_t>(query.window_bytes, kMaxDirectWindowBytes),
+                    kMaxServedDirectRequestCount, /*used_bytes=*/0);
   store_.StartRead(
-      number, query.row_index, kWindowBytes,
+      number, query.row_index, window_bytes,
       [=, this](std::optional<std::span<const StoredRow>> rows) {
         DirectReadQuery::Reply reply;
         if (rows) {

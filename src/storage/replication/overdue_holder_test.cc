@@ -179,8 +179,22 @@ TEST(OverdueHolderTest, IdleMachinesOnASaturatedSharedDiskGetNoCopy) {
   EXPECT_EQ(cluster.backup_bytes, 0U);
 }
 
-TEST(OverdueHolderTest, HoldersThatKeepCompletingWritesAreNotOverdueWithoutAConfirmation) {
+TEST(OverdueHolderTest, SlowHoldersThatKeepCompletingWritesAreReplacedByIdleDisks) {
   TestStoreCluster cluster;
+  SetSyncDelays(cluster, 2ms, [](MachineId) { return true; });
+  SetSyncDelays(cluster, 1h, [](MachineId id) { return id < 2; });
+  const CallId call = StoreResults(cluster, {0});
+  for (int count = 0; count < 4; ++count) {
+    for (const MachineId id : {0, 1}) cluster.machines[id].disk.AddBusyTime(1s);
+    cluster.Run(1s);
+  }
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
+// On their device, a probe takes one round of requests, and a write 16.
+TEST(OverdueHolderTest, HoldersThatKeepCompletingWritesOnASaturatedDiskAreNotReplaced) {
+  TestStoreCluster cluster;
+  SetSyncDelays(cluster, Duration(1s) / 16, [](MachineId) { return true; });
   SetSyncDelays(cluster, 1h, [](MachineId id) { return id < 2; });
   const CallId call = StoreResults(cluster, {0});
   for (int second = 0; second < 30; ++second) {

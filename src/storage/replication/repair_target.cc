@@ -117,7 +117,7 @@ void RepairTarget::OpenCopy(Repair& repair, const Seal& seal) {
   if (repair.number || repair.is_disk_full) return;
   Require<CorruptData>(seal.row_count <= kMaxBatchTokenCount, "row_count={} is above {}",
                        seal.row_count, kMaxBatchTokenCount);
-  repair.number = store_.BeginCopy(seal.row_count);
+  if (!peers_.AdmitCopy(seal.row_count)) repair.number = store_.BeginCopy(seal.row_count);
   repair.is_disk_full = !repair.number;
 }
 

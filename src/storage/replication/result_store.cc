@@ -12,6 +12,7 @@
 #include "storage/replication/relayed_outcome_finder.h"
 #include "storage/replication/repair_target.h"
 #include "storage/replication/root_storage_service.h"
+#include "storage/replication/row_removal.h"
 #include "storage/replication/space_reclaimer.h"
 
 namespace hulmesh {
@@ -68,6 +69,7 @@ class ReplicatedResultStore final : public ResultStore {
     peers_.SetEpoch(cluster_, 0, kNoMachine, {});
     is_active_ = false;
     deferred_messages_.clear();
+    deferred_bytes_ = 0;
     deferred_lists_.clear();
     awaited_inventory_count_.reset();
     last_report_.reset();
@@ -110,10 +112,14 @@ class ReplicatedResultStore final : public ResultStore {
   void HandleMessage(MachineId sender, ByteView message) override {
     if (!peers_.IsMember(sender)) return;
     if (CanHandle(message) && (deferred_messages_.empty() || IsBackupMessage(message))) {
-      DispatchMessage(sender, message);
-    } else {
-      deferred_messages_.push_back({sender, {message.begin(), message.end()}});
+      return DispatchMessage(sender, message);
     }
+    // Each source may send a window meanwhile, so rows are dropped as in a full link queue.
+    std::optional<Bytes> bytes;
+    if (!environment_.HasBacklogMemory(deferred_bytes_)) bytes = RemoveStoredRows(message);
+    if (!bytes) bytes.emplace(message.begin(), message.end());
+    deferred_bytes_ += bytes->size();
+    if (!bytes->empty()) deferred_messages_.push_back({sender, std::move(*bytes)});
   }
 
   void HandleBackupBlock(Epoch epoch, MachineId sender, const BackupBlock& block) override {
@@ -411,6 +417,7 @@ class ReplicatedResultStore final : public ResultStore {
       HandleMessage(peers_.GetMachine(), message);
     }
     if (!is_active_ || deferred_messages_.empty()) return;
+    deferred_bytes_ = 0;
     for (const auto& [sender, bytes] : std::exchange(deferred_messages_, {})) {
       try {
         HandleMessage(sender, bytes);
@@ -572,7 +579,7 @@ class ReplicatedResultStore final : public ResultStore {
   DirectReadService direct_reads_;
   RepairTarget repair_target_{peers_, store_, catalog_, transfer_, health_};
   OutcomePinner pinner_{registry_, peers_, catalog_};
-  SpaceReclaimer reclaimer_{peers_, log_};
+  SpaceReclaimer reclaimer_{peers_, log_, tracker_};
   RootStorageService root_service_{config_, registry_, peers_};
   ClientRequestService requests_;
 
@@ -581,6 +588,7 @@ class ReplicatedResultStore final : public ResultStore {
   LogPosition followed_position_ = 0;
   bool is_etcd_short_of_space_ = false;
   std::vector<DeferredMessage> deferred_messages_;
+  std::size_t deferred_bytes_ = 0;
   std::vector<std::pair<ReplyAddress, StepId>> deferred_lists_;
   std::optional<std::size_t> awaited_inventory_count_;  // Empty until they are sent.
   std::optional<CountReport> last_report_;

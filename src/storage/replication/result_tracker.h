@@ -46,6 +46,10 @@ class ResultTracker {
   // Returns std::nullopt until StartRepair, and while a result awaits its first search.
   [[nodiscard]] std::optional<ResultCounts> GetCounts() const;
   [[nodiscard]] bool HasResultWithoutMemberCopy() const { return !memberless_results_.empty(); }
+  // True until it knows all copies of this epoch, and has tried to have the surplus ones dropped.
+  [[nodiscard]] bool MayRemoveCopies() const {
+    return !is_repair_started_ || surplus_remover_.IsBusy();
+  }
   [[nodiscard]] bool IsTracked(ResultId id) const { return results_.GetEntries().contains(id); }
   [[nodiscard]] std::vector<MachineId> GetHolders(ResultId id);
   [[nodiscard]] std::vector<StoredStep> ListSteps(StepId first_step) const;

@@ -24,12 +24,14 @@ void SpaceReclaimer::HandleCommand(const ReplyAddress& address, const ReclaimCom
   Poll();
 }
 
+// The tracker's removals leave dead bytes on other machines, which the next round frees.
 void SpaceReclaimer::Poll() {
-  if (log_.IsReclaiming()) return;
-  for (const ReplyAddress& address : std::exchange(commands_, {})) {
-    peers_.SendReply(address,
-                     ReclaimCommand::Reply{log_.GetRemovedFileCount() > removed_file_count_});
-  }
+  has_awaited_tracker_ = !commands_.empty() && (has_awaited_tracker_ || tracker_.MayRemoveCopies());
+  if (log_.IsReclaiming() || tracker_.MayRemoveCopies()) return;
+  const bool has_freed_space = std::exchange(has_awaited_tracker_, false) ||
+                               log_.GetRemovedFileCount() > removed_file_count_;
+  for (const ReplyAddress& address : std::exchange(commands_, {}))
+    peers_.SendReply(address, ReclaimCommand::Reply{has_freed_space});
 }
 
 void SpaceReclaimer::StartRound() {

@@ -25,7 +25,7 @@ class StorageEnvironment {
 
   // Sends at most 1 MiB to ResultStore::HandleMessage of a member, which may be this machine. The
   // message arrives once, in the current epoch, or a new epoch follows. Messages of one priority to
-  // one destination stay in order.
+  // one destination stay in order. A full link queue drops a RowChunk.
   virtual void SendStorageMessage(MachineId destination, StoragePriority priority,
                                   ByteView message) = 0;
   // Likewise, but in any order, within the share of `job` and ahead of its dispatch and combine.
@@ -43,10 +43,13 @@ class StorageEnvironment {
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // Returns the output that waits in this process for the client to read it.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId connection) const = 0;
+  // The same with the shared memory that this output has filled since the client last read all.
+  [[nodiscard]] virtual std::size_t GetBufferedBytes(ConnectionId connection) const = 0;
+  // Returns a failure unless the memory takes the index of a copy, which lasts as long as that.
+  [[nodiscard]] virtual std::optional<Failure> AdmitCopy(std::uint32_t row_count) = 0;
   // True if the memory takes further rows after `byte_count` that came during the disk's backlog.
   [[nodiscard]] virtual bool HasBacklogMemory(std::size_t byte_count) = 0;
-  // True if the memory takes a further read for another machine, beside reads of `byte_count` and
-  // the storage records in the link queues.
+  // True if the memory takes further rows after `byte_count` that are read or downloaded.
   [[nodiscard]] virtual bool HasReadMemory(std::size_t byte_count) = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
   virtual void SendEtcdRequest(const EtcdRequest& request) = 0;

@@ -181,7 +181,9 @@ struct BackupReply {
   // kConfirmed and kSyncing: for how long the disk has been busy since the copy began. kProbed:
   // since its first copy of the call began.
   std::uint32_t disk_milliseconds = 0;
-  HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds, disk_milliseconds)
+  std::string memory_error;  // kDiskFull: set if the copy's index does not fit the memory instead.
+  HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds, disk_milliseconds,
+                 memory_error)
 };
 
 // To the root, from a member to which etcd does not answer. It counts as a backup message, like its
@@ -295,7 +297,8 @@ struct RepairRequest {
   HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count, action, direct_source)
 };
 
-// Asks for one window of a committed copy. RowChunks precede the reply.
+// Asks for one window of a committed copy. RowChunks precede the reply, unless a full link queue
+// has dropped them. The reply waits in that queue, so the next request follows the queue's pace.
 struct ReadRequest {
   static constexpr auto kType = StorageMessageType::kReadRequest;
   struct Reply {
@@ -309,9 +312,9 @@ struct ReadRequest {
   std::uint32_t row_index = 0;  // In the receiver's order.
   std::uint8_t timeout_count =
       0;  // Of the earlier attempts. Each doubles the timeout for the disk.
-  std::uint8_t window_exponent = 0;  // Each doubles the window's size.
+  std::uint32_t window_bytes = 0;  // The window ends with the row that reaches this size.
   bool is_fetch = false;
-  HULMESH_FIELDS(download_id, id, row_index, timeout_count, window_exponent, is_fetch)
+  HULMESH_FIELDS(download_id, id, row_index, timeout_count, window_bytes, is_fetch)
 };
 
 struct RowChunk {
@@ -372,7 +375,8 @@ struct ReclaimRequest {
   HULMESH_FIELDS(required_bytes)
 };
 
-// From the root. Answered once the receiver has ended its ResultLog::StartReclamation.
+// From the root. Answered once the receiver has ended its ResultLog::StartReclamation, and the
+// removal of surplus copies.
 struct ReclaimCommand {
   static constexpr auto kType = StorageMessageType::kReclaimCommand;
   using Reply = ReclaimRequest::Reply;

@@ -48,6 +48,9 @@ class StorePeers {
   [[nodiscard]] bool HasBacklogMemory(std::size_t byte_count) {
     return environment_.HasBacklogMemory(byte_count);
   }
+  [[nodiscard]] std::optional<Failure> AdmitCopy(std::uint32_t row_count) {
+    return environment_.AdmitCopy(row_count);
+  }
   template <typename Message>
   void SendBackupMessage(MachineId destination, const Message& message) {
     SendBytes(destination, StoragePriority::kControl, Encode(Message::kType, message));

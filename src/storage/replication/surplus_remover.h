@@ -30,6 +30,8 @@ class SurplusRemover {
   // The result may have a surplus copy.
   void QueueResult(ResultId id) { queue_.insert(id); }
   void Poll(Time now);
+  // A postponed removal does not count.
+  [[nodiscard]] bool IsBusy() const { return !queue_.empty() || !removals_.empty(); }
   [[nodiscard]] Time GetNextDeadline() const { return retry_time_; }
 
  private:

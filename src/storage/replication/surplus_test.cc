@@ -73,6 +73,26 @@ TEST(SurplusTest, CopyStaysUntilTheOthersAreSynced) {
   EXPECT_THAT(ListDurableHolders(cluster), ElementsAre(0, 1));
 }
 
+TEST(SurplusTest, BackupWaitsForTheSpaceOfSurplusCopies) {
+  constexpr std::uint32_t kRowCount = 20000;
+  TestStoreCluster cluster(MakeTestConfig("3x1x1"));
+  const JobId job = cluster.CreateJob();
+  cluster.CommitStep(job, {0}, true, kRowCount);
+  RestartAfterRepair(cluster, 1);
+  // Each disk has space for one such copy, and only that of the returned machine has more.
+  for (const MachineId id : {0, 2}) {
+    MemoryDisk& disk = cluster.machines[id].disk;
+    disk.SetCapacity(disk.GetUsedBytes() * 5 / 4);
+  }
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::milliseconds(150));
+  cluster.BeginEpoch();
+  const CallId call = cluster.GetNextCall(job);
+  cluster.StoreResults(call, 1, kRowCount);
+  cluster.Run(std::chrono::seconds(10));
+  EXPECT_EQ(cluster.GetState(call, 1).failure.value_or(Failure{}).message, "");
+  EXPECT_TRUE(cluster.GetState(call, 1).is_confirmed);
+}
+
 TEST(SurplusTest, OnlyCopyOfARackStays) {
   ClusterConfig config = MakeTestConfig("2x2x2");
   config.host_indexes = {0, 0, 1, 1, 2, 2, 3, 3};

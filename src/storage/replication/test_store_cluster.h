@@ -9,8 +9,8 @@
 #include <random>
 #include <set>
 
-#include "storage/replication/backup_drop.h"
 #include "storage/replication/result_store.h"
+#include "storage/replication/row_removal.h"
 #include "storage/store/memory_disk.h"
 #include "topology/topology_builders.h"
 
@@ -93,9 +93,15 @@ class TestStoreCluster {
     [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId /*connection*/) const override {
       return is_client_paused ? client_bytes.size() : 0;
     }
+    [[nodiscard]] std::size_t GetBufferedBytes(ConnectionId connection) const override {
+      return GetUnreadBytes(connection);
+    }
+    [[nodiscard]] std::optional<Failure> AdmitCopy(std::uint32_t /*row_count*/) override {
+      return copy_refusal;
+    }
     [[nodiscard]] bool HasBacklogMemory(std::size_t /*byte_count*/) override { return has_memory; }
-    [[nodiscard]] bool HasReadMemory(std::size_t /*byte_count*/) override {
-      return has_read_memory;
+    [[nodiscard]] bool HasReadMemory(std::size_t byte_count) override {
+      return byte_count < read_limit_bytes;
     }
     void SendEtcdRequest(const EtcdRequest& request) override {
       EtcdResponse response{request.request_id, EtcdStatus::kApplied};
@@ -126,7 +132,8 @@ class TestStoreCluster {
     Bytes client_bytes;
     std::string warnings;
     bool is_client_paused = false;
-    bool has_read_memory = true;
+    std::optional<Failure> copy_refusal;
+    std::size_t read_limit_bytes = SIZE_MAX;
     bool has_memory = true;
     bool has_path_to_etcd = true;
     bool is_cut_off = false;  // From the next epoch on, it runs but is no member.
@@ -282,6 +289,7 @@ class TestStoreCluster {
     std::size_t relayed_bytes = 0;
     for (Message& message : std::exchange(messages_, {})) {
       if (relay_limit_bytes) RelayMessage(message, relayed_bytes);
+      if (!message.block.rows && message.bytes.empty()) continue;
       if (const auto& store = machines[message.destination].store) {
         if (message.block.rows) {
           store->HandleBackupBlock(registry.epoch, message.sender, message.block);
@@ -390,12 +398,12 @@ class TestStoreCluster {
                             ? ConcatenateBytes({{Encode(BackupBlock::kType, message.block),
                                                  message.block.rows->GetRecords()}})
                             : message.bytes;
-    Bytes replacement = RemoveBackupRows(bytes);
-    if (replacement.empty()) return;
+    std::optional<Bytes> replacement = RemoveStoredRows(bytes);
+    if (!replacement) return;
     if (relayed_bytes < relay_limit_bytes) {
       relayed_bytes += bytes.size();
     } else {
-      message = {message.sender, message.destination, std::move(replacement)};
+      message = {message.sender, message.destination, std::move(*replacement)};
     }
   }
 

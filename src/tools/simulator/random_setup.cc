@@ -204,16 +204,6 @@ std::string RandomSetup::Describe() const {
 
 // A host reserves a term for each slot and a sum, and a source a row and a result. An admission
 // also needs a margin of up to the reserved bytes.
-std::uint64_t RandomSetup::ComputeStepMemoryBytes() const {
-  std::uint64_t batch_count = 0;
-  for (const ProcessSetup& process : processes) {
-    const CallerOptions& caller = process.caller;
-    if (!caller.is_two_call) continue;
-    batch_count += process.ranks.size() * (caller.overlaps_dispatches ? caller.overlap_count : 1);
-  }
-  return 2 * batch_count * max_token_count * (config.top_k + 3) * config.GetResultRowBytes();
-}
-
 RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape) {
   const std::vector<std::array<int, 3>> small_shapes = {
       {1, 1, 1}, {2, 1, 1}, {2, 1, 1}, {3, 1, 1}, {3, 1, 1}, {3, 1, 1}, {1, 4, 1},
