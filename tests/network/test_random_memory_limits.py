@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from history_checker.limit_run import LimitSettings, run_under_limits
 
 import hulmesh
 from client_process import ClientProcess
@@ -71,3 +72,10 @@ def test_no_process_exits(seed):
             assert all(map(is_running, process_ids))
         for client in clients:
             client.close()
+
+
+@pytest.mark.parametrize("seed", [2, 6])
+def test_no_process_exits_at_the_lowest_limits(hulmesh_path, tmp_path, seed):
+    """Seed 2 has a disk's backlog beside the rings of clients, and seed 6 has 512 open calls."""
+    findings = run_under_limits(LimitSettings(seed, faults=3), hulmesh_path, tmp_path)
+    assert findings.violations == []

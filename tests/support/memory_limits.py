@@ -1,14 +1,11 @@
 """Limits on the memory of running processes."""
 
 import contextlib
-import os
-import re
 import resource
-from pathlib import Path
 
 import pytest
-
-from python_support import wait_until
+from history_checker.control_group import ControlGroup, find_parent_group
+from history_checker.limited_processes import read_status_bytes as read_memory_bytes
 
 
 def list_node_processes(cluster):
@@ -16,15 +13,8 @@ def list_node_processes(cluster):
     return [int(path.read_text().split()[0]) for path in paths]
 
 
-def read_memory_bytes(process_id, field):
-    status = Path(f"/proc/{process_id}/status").read_text()
-    return int(re.search(rf"{field}:\s*(\d+)", status)[1]) << 10
-
-
 def is_running(process_id):
-    with contextlib.suppress(FileNotFoundError):
-        return "VmData" in Path(f"/proc/{process_id}/status").read_text()
-    return False
+    return read_memory_bytes(process_id, "VmData") > 0
 
 
 def limit_process_memory(process_id, additional_mebibytes):
@@ -43,14 +33,8 @@ def create_control_group(mebibytes):
 
     Only later allocations count against the limit, at which the kernel kills a process.
     """
-    match = re.search(r":memory:(.*)", Path("/proc/self/cgroup").read_text())
-    if not match or not os.access(parent := f"/sys/fs/cgroup/memory{match[1]}", os.W_OK):
+    if find_parent_group("memory") is None:
         pytest.skip("needs a writable memory controller of cgroup v1")
-    group = Path(parent, f"hulmesh_test_{os.getpid()}")
-    group.mkdir()
-    try:
-        (group / "memory.limit_in_bytes").write_text(str(mebibytes << 20))
-        yield lambda process_id: (group / "cgroup.procs").write_text(str(process_id))
-    finally:
-        wait_until(lambda: not (group / "cgroup.procs").read_text())
-        group.rmdir()
+    with ControlGroup("memory") as group:
+        group.set_limit(mebibytes << 20)
+        yield group.add_process

@@ -16,6 +16,7 @@ from .checker import HistoryChecker
 from .cluster import RunAborted
 from .episodes import EPISODES
 from .history import load_history
+from .limit_run import LimitSettings, run_under_limits
 from .scenario import ClientSettings, Scenario, record_attached, record_scenario
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parents[2] / "build" / "bin" / "hulmesh"
@@ -39,13 +40,15 @@ OPTION_HELP = {
     "non_durable_jobs": "also run two jobs with durable=False",
     "episodes": "stop after this many fault episodes",
     "kinds": "the fault episodes to draw from",
+    "faults": "stop after this many faults",
+    "batch_mebibytes": "the most rows that a rank has in flight",
 }
 OPTION_CHOICES = {"expert_api": ["builtin", "streaming", "two_call"], "kinds": list(EPISODES)}
 
-Settings = TypeVar("Settings", bound=ClientSettings)
+Settings = TypeVar("Settings", Scenario, ClientSettings, LimitSettings)
 
 
-def add_settings(parser: argparse.ArgumentParser, defaults: ClientSettings) -> None:
+def add_settings(parser: argparse.ArgumentParser, defaults: ClientSettings | LimitSettings) -> None:
     for name, default in dataclasses.asdict(defaults).items():
         flag, choices = "--" + name.replace("_", "-"), OPTION_CHOICES.get(name)
         text = OPTION_HELP.get(name, "as in `hulmesh up`")
@@ -75,7 +78,9 @@ def create_parser() -> argparse.ArgumentParser:
     campaign = commands.add_parser("campaign", help="run all modes and sizes")
     campaign.add_argument("--seed", type=int, default=1)
     campaign.add_argument("--stages", nargs="+", choices=list(STAGES), default=list(STAGES))
-    for command in (run, attach, campaign):
+    limits = commands.add_parser("limits", help="run random jobs on nodes at their limits")
+    add_settings(limits, LimitSettings())
+    for command in (run, attach, campaign, limits):
         command.add_argument("--program", type=Path, default=DEFAULT_PROGRAM)
         command.add_argument("--record-dir", type=Path, help="a new directory (a temporary one)")
     commands.add_parser("check", help="check a record").add_argument("record_dir", type=Path)
@@ -101,6 +106,15 @@ def check_record(record_directory: Path) -> bool:
     return not violations
 
 
+def check_limits(settings: LimitSettings, program: Path, record_directory: Path) -> bool:
+    findings = run_under_limits(settings, program, record_directory)
+    for violation in findings.violations:
+        print(violation)
+    print(", ".join(f"{name}: {count}" for name, count in sorted(findings.counts.items())))
+    print(f"{'FAILED' if findings.violations else 'PASSED'}; the logs are in {record_directory}")
+    return not findings.violations
+
+
 def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "check":
         return check_record(arguments.record_dir)
@@ -110,6 +124,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
         directory = Path(tempfile.mkdtemp(prefix="hulmesh-history-"))
     if arguments.command == "campaign":
         return run_campaign(arguments.stages, arguments.seed, arguments.program, directory)
+    if arguments.command == "limits":
+        return check_limits(
+            extract_settings(arguments, LimitSettings), arguments.program, directory
+        )
     if arguments.command == "run":
         record_scenario(extract_settings(arguments, Scenario), arguments.program, directory)
     else:

@@ -206,6 +206,10 @@ class Cluster:
         document.pop("recent_steps", None)
         return document
 
+    def is_node_ready(self, machine: int) -> bool:
+        host = self.machine_hosts[machine]
+        return not self._run_program(host, "ready", f"--machine={machine}").returncode
+
     def get_settings(self, host: Host) -> dict[str, str]:
         lines = self._run_program(host, "configure").stdout.splitlines()
         return dict(line.split() for line in lines)
