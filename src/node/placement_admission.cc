@@ -46,7 +46,8 @@ std::optional<Failure> PlacementAdmission::AdmitCopy() {
   const std::uint64_t row_bytes =
       CountRowBytes(state_.registry.placements.GetCurrent().placement->GetRows());
   if (row_bytes < kMinAdmittedRowBytes) return std::nullopt;
-  return memory_.AdmitAllocation(kCopyFactor * row_bytes, "a copy of the placement");
+  // It may use the reservation for snapshots.
+  return MemoryReservation(memory_).UseBytes(kCopyFactor * row_bytes, "a copy of the placement");
 }
 
 void PlacementAdmission::SendMessage(MachineId destination, const Message& message) {

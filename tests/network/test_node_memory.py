@@ -327,8 +327,7 @@ def test_node_survives_the_token_state_of_a_two_call_step(machine, spare_mebibyt
         topk_idx[:] = [2, 4]
         process_id = list_node_processes(cluster)[machine]
         limit_process_memory(process_id, spare_mebibytes)
-        name = "machine=1" if machine == 1 else "rank=0"
-        with pytest.raises(hulmesh.StepFailed, match=rf"{name} needs \d+ bytes .* has \d+"):
+        with pytest.raises(hulmesh.StepFailed, match=rf"={machine} needs \d+ bytes .* has \d+"):
             client.dispatch({0: (x, topk_idx, weights)})
         assert is_running(process_id)
 

@@ -1,11 +1,11 @@
 """Limits on the memory of running processes."""
 
 import contextlib
+import re
 import resource
+from pathlib import Path
 
 import pytest
-from history_checker.control_group import ControlGroup, find_parent_group
-from history_checker.limited_processes import read_status_bytes as read_memory_bytes
 
 
 def list_node_processes(cluster):
@@ -13,8 +13,15 @@ def list_node_processes(cluster):
     return [int(path.read_text().split()[0]) for path in paths]
 
 
+def read_memory_bytes(process_id, field):
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(re.search(rf"{field}:\s*(\d+)", status)[1]) << 10
+
+
 def is_running(process_id):
-    return read_memory_bytes(process_id, "VmData") > 0
+    with contextlib.suppress(FileNotFoundError):
+        return "VmData" in Path(f"/proc/{process_id}/status").read_text()
+    return False
 
 
 def limit_process_memory(process_id, additional_mebibytes):
@@ -33,6 +40,9 @@ def create_control_group(mebibytes):
 
     Only later allocations count against the limit, at which the kernel kills a process.
     """
+    # Client processes import this module without the tools in their path.
+    from history_checker.control_group import ControlGroup, find_parent_group
+
     if find_parent_group("memory") is None:
         pytest.skip("needs a writable memory controller of cgroup v1")
     with ControlGroup("memory") as group:

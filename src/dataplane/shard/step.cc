@@ -166,7 +166,7 @@ void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
   source_->Fail(
       Failure{FailureCode::kNoCapacity,
               fmt::format("machine={} needs {} bytes of memory for the tokens and terms "
-                          "of other ranks, but its node has {} bytes available",
+                          "of this step, but its node has {} bytes available",
                           shortage->machine, shortage->required_bytes, shortage->available_bytes)});
 }
 
