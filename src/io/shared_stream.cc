@@ -183,6 +183,13 @@ std::size_t SharedStream::GetFilledBytes() {
   return GetSpace().size() == ring_bytes_ ? 0 : std::min(GetBacklogBytes(), ring_bytes_);
 }
 
+// A refusal leaves the pages as they are.
+void SharedStream::ReleaseOutputPages() {
+  if (GetSpace().size() < ring_bytes_ || HasReservations()) return;
+  if (std::exchange(released_position_, write_position_) != write_position_)
+    madvise(output_, ring_bytes_, MADV_REMOVE);
+}
+
 std::size_t SharedStream::Write(ByteView bytes) {
   const std::span<std::uint8_t> space = GetSpace();
   const std::size_t byte_count = std::min(bytes.size(), space.size());

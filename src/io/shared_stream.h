@@ -44,6 +44,8 @@ class SharedStream {
   [[nodiscard]] std::size_t GetBacklogBytes() const { return write_position_ - start_position_; }
   // The same as of now, and up to the ring's size.
   [[nodiscard]] std::size_t GetFilledBytes();
+  // Returns the output ring's pages to the kernel, if the peer has read all output.
+  void ReleaseOutputPages();
   // Appends as much of `bytes` as fits, and returns that count.
   [[nodiscard]] std::size_t Write(ByteView bytes);
   // A part of the output that any thread may fill, even after the stream's end.
@@ -115,6 +117,7 @@ class SharedStream {
   std::vector<std::uint64_t> open_positions_;  // Of the reservations, ascending.
   std::uint64_t flushed_position_ = 0;
   std::uint64_t start_position_ = 0;
+  std::uint64_t released_position_ = 0;   // At the latest release of the pages.
   std::uint64_t peer_read_position_ = 0;  // As last seen.
   std::uint64_t read_position_ = 0;
   std::uint64_t seen_position_ = 0;  // The end of the input that Receive has passed on.

@@ -22,8 +22,10 @@ class ClientMessageReaderTest : public testing::Test {
     return messages;
   }
   [[nodiscard]] bool HasReservation() {
-    return memory_.AdmitAllocation(available_bytes_, "all").value().message.find("other steps") !=
-           std::string::npos;
+    return MemoryReservation(memory_)
+               .AdmitBytes(available_bytes_, "all")
+               .value()
+               .message.find("other steps") != std::string::npos;
   }
   [[nodiscard]] Bytes EncodeInput() const {
     const Bytes heartbeat = EncodeClientMessage(Heartbeat{});

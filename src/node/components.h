@@ -148,6 +148,7 @@ struct NodeComponents {
   std::unique_ptr<ResultStore> store;
   MemoryAdmission memory;
   BufferLimit backlog_limit{memory, now, /*sharing_count=*/1};
+  BufferLimit wire_limit{memory, now, /*sharing_count=*/kPortCount};
   BufferLimit read_limit{memory, now, /*sharing_count=*/1};
   PlacementAdmission placement_admission{state, transport, control, memory, now};
   NodeShards shards;

@@ -102,6 +102,8 @@ void Node::SetCacheBypass(Port port, bool bypasses_cache) {
   parts_->transport.SetCacheBypass(port, bypasses_cache);
 }
 
+bool Node::HasWireMemory(std::size_t byte_count) { return parts_->wire_limit.HasSpace(byte_count); }
+
 void Node::SendPadding(Port port, std::size_t size) { parts_->transport.SendPadding(port, size); }
 
 void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters) {

@@ -148,6 +148,7 @@ class Node final : public LinkEndpoint {
   [[nodiscard]] int GetWireWeight(Port port) const override;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now) override;
   void SetCacheBypass(Port port, bool bypasses_cache) override;
+  [[nodiscard]] bool HasWireMemory(std::size_t byte_count) override;
   void SendPadding(Port port, std::size_t size) override;
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters) override;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const override;

@@ -39,7 +39,8 @@ std::optional<Failure> PlacementAdmission::AdmitComputation() {
   const PlacementRows& rows = state_.registry.placements.GetCurrent().placement->GetRows();
   const std::uint64_t row_bytes = CountRowBytes(rows) / rows.size() * state_.config.layer_count;
   if (row_bytes < kMinAdmittedRowBytes) return std::nullopt;
-  return memory_.AdmitAllocation(kMemberChangeFactor * row_bytes, "the search for a placement");
+  return memory_.AdmitBesideSteps(kMemberChangeFactor * row_bytes, /*host_node_bytes=*/0,
+                                  "the search for a placement");
 }
 
 std::optional<Failure> PlacementAdmission::AdmitCopy() {
@@ -69,14 +70,17 @@ void PlacementAdmission::HandleMessage(MachineId sender, ByteView message) {
 }
 
 void PlacementAdmission::HandleQuery(MachineId sender, const Query& query) {
-  constexpr std::string_view kPurpose = "the new placement";
   const auto [entry, is_new] = changes_.try_emplace(query.request_id, memory_);
   entry->second.expiry_time = now_ + kReservationTime;
   std::optional<Failure> failure;
   if (is_new) {
-    failure = memory_.AdmitOnAllNodes(kMemberChangeFactor * query.row_bytes, kPurpose);
-    if (!failure)
-      failure = entry->second.memory.AdmitBytes(kRootChangeFactor * query.row_bytes, kPurpose);
+    // A change can use the reservation for snapshots.
+    const std::uint64_t member_bytes = kMemberChangeFactor * query.row_bytes;
+    const std::uint64_t root_bytes = kRootChangeFactor * query.row_bytes;
+    const std::uint64_t byte_count =
+        root_bytes - std::min(snapshot_bytes_, root_bytes - member_bytes);
+    failure = memory_.AdmitBesideSteps(byte_count, member_bytes, "the new placement");
+    entry->second.memory.SetBytes(byte_count);
     if (failure) changes_.erase(entry);
   }
   SendMessage(sender, Reply{query.request_id, failure ? failure->message : ""});
@@ -119,7 +123,8 @@ void PlacementAdmission::HandleRegistryChanged() {
     if (stored != nullptr && stored->version != 0)
       row_bytes += CountRowBytes(stored->placement->GetRows());
   }
-  snapshot_memory_.SetBytes(row_bytes < kMinAdmittedRowBytes ? 0 : kCopyFactor * row_bytes);
+  snapshot_bytes_ = row_bytes < kMinAdmittedRowBytes ? 0 : kCopyFactor * row_bytes;
+  snapshot_memory_.SetBytes(snapshot_bytes_);
 }
 
 void PlacementAdmission::Poll() {

@@ -71,6 +71,7 @@ class PlacementAdmission {
   std::list<Request> requests_;
   std::map<std::uint64_t, Change> changes_;  // By request id, until the log has their placement.
   MemoryReservation snapshot_memory_{memory_};
+  std::uint64_t snapshot_bytes_ = 0;
   LogPosition change_position_ = 0;  // Of the placements that `snapshot_memory_` is for.
 };
 

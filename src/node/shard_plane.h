@@ -59,6 +59,9 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   void SetCacheBypass(Port port, bool bypasses_cache) override {
     transport_.SetCacheBypass(port, bypasses_cache);
   }
+  [[nodiscard]] bool HasWireMemory(std::size_t byte_count) override {
+    return held_frame_limit_.HasSpace(byte_count);
+  }
   void SendPadding(Port port, std::size_t size) override { transport_.SendPadding(port, size); }
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters) override;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const override {
@@ -116,7 +119,7 @@ class ShardPlane final : public LinkEndpoint, private TransportListener, private
   const std::unique_ptr<Router> router_;
   DataShard shard_;
   std::array<Link, kPortCount> links_;
-  BufferLimit held_frame_limit_;  // For each link.
+  BufferLimit held_frame_limit_;  // For each link, and for each wire.
   // The blocks that the node may not have taken yet, with their sizes.
   std::deque<std::pair<std::weak_ptr<const RowBlock>, std::size_t>> received_blocks_;
   std::size_t received_block_bytes_ = 0;

@@ -124,11 +124,19 @@ void ClientServer::FlushSharedMemory(ConnectionId client) {
   --found->second.writer_count;
 }
 
+void ClientServer::ReleaseOutputPages() {
+  const std::lock_guard lock(output_mutex_);
+  for (auto& [id, client] : clients_) {
+    if (client.has_output) client.socket.ReleaseOutputPages();
+  }
+}
+
 void ClientServer::SendToClient(ConnectionId client, ByteView bytes, ByteView row) {
   std::unique_lock lock(output_mutex_);
   const auto found = clients_.find(client);
-  if (found != clients_.end() && !found->second.is_closing)
-    found->second.socket.Queue(bytes, row, lock);
+  if (found == clients_.end() || found->second.is_closing) return;
+  found->second.has_output = true;
+  found->second.socket.Queue(bytes, row, lock);
 }
 
 std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {

@@ -20,8 +20,8 @@ struct ClientOutputLimit {
 };
 
 // The client socket of one machine and its connections. A connection ends with the process that
-// opened it, even if a forked child still holds its descriptor. Only WriteToSharedMemory and
-// FlushSharedMemory may be called on other threads than the node's.
+// opened it, even if a forked child still holds its descriptor. Only WriteToSharedMemory,
+// FlushSharedMemory and ReleaseOutputPages may be called on other threads than the node's.
 class ClientServer {
  public:
   // A request such as a fetch or the status uses a connection of its own.
@@ -56,6 +56,8 @@ class ClientServer {
   [[nodiscard]] bool WriteToSharedMemory(ConnectionId client, ByteView bytes, ByteView row = {});
   // As Flush, after WriteToSharedMemory has returned true for `client`.
   void FlushSharedMemory(ConnectionId client);
+  // As in SharedStream. The pages count against the node's control group.
+  void ReleaseOutputPages();
 
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes, ByteView row = {});
@@ -73,6 +75,7 @@ class ClientServer {
     ClientSocket socket;
     FileDescriptor process;  // A pidfd. Closed if the process has exited or cannot be watched.
     bool is_closing = false;
+    bool has_output = false;    // Until then, the node's thread may still accept its shared memory.
     int writer_count = 0;       // The threads that use `socket` while they have released the lock.
     Time stall_start = kNever;  // When the latest write left output behind.
   };

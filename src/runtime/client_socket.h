@@ -31,6 +31,9 @@ class ClientSocket {
   [[nodiscard]] std::size_t GetBufferedBytes() {
     return GetOutputBytes() + (shared_ ? shared_->GetFilledBytes() : 0);
   }
+  void ReleaseOutputPages() {
+    if (shared_) shared_->ReleaseOutputPages();
+  }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
   // These five are as in SharedStream.

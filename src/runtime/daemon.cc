@@ -117,6 +117,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
             std::max<int>(layouts_.front().nodes_per_cpu, is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
         polling_(layouts_.front().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
+    node_.GetMemoryAdmission().SetReleaseCallback([this] { clients_.ReleaseOutputPages(); });
     disk_.SetMemoryCheck(std::bind_front(&BufferLimit::HasSpace, &write_limit_));
     // The network stack competes with threads that would fill all CPUs.
     if (deployment_.host_ips.size() > 1 && layouts_.front().home_cpu != PollingLayout::kAnyCpu)

@@ -15,6 +15,11 @@ constexpr std::uint64_t kMaxCreditBytes = 16 << 20;
 constexpr std::uint64_t kMaxMarginBytes = 32 << 20;
 // A node has a credit for admissions, one for allocations, and one for each kind of buffer.
 constexpr std::uint64_t kCreditsPerNode = 8;
+constexpr Duration kStepPeakPeriod = std::chrono::seconds(30);
+
+std::uint64_t ComputeMargin(std::uint64_t reserved_bytes) {
+  return std::clamp(reserved_bytes, MemoryAdmission::kMinMarginBytes, kMaxMarginBytes);
+}
 
 }  // namespace
 
@@ -28,23 +33,36 @@ void MemoryAdmission::ExpireCredits(Time now) {
   expiry_time_ = now + kCreditLifetime;
   const std::lock_guard lock(mutex_);
   admission_credit_bytes_ = allocation_credit_bytes_ = buffer_credit_bytes_ = 0;
+  peer_credit_bytes_.BeginPeriod();
+  if (now < peak_expiry_time_) return;
+  peak_expiry_time_ = now + kStepPeakPeriod;
+  step_bytes_.BeginPeriod();
+  step_bytes_.AddValue(reserved_bytes_ - fixed_bytes_);
 }
 
-std::optional<Failure> MemoryAdmission::AdmitAllocation(std::uint64_t byte_count,
-                                                        std::string_view purpose) {
-  return MemoryReservation(*this).AdmitBytes(byte_count, purpose);
+void MemoryAdmission::SetReleaseCallback(std::function<void()> release) {
+  const std::lock_guard lock(mutex_);
+  release_ = std::move(release);
 }
 
-std::optional<Failure> MemoryAdmission::AdmitOnAllNodes(std::uint64_t byte_count,
-                                                        std::string_view purpose) {
-  if (node_count_ == 1 || !get_shared_bytes_) return std::nullopt;
-  const std::uint64_t shared_bytes = get_shared_bytes_();
-  if (node_count_ * byte_count <= shared_bytes) return std::nullopt;
-  return Failure{
-      FailureCode::kNoCapacity,
-      fmt::format("the {} nodes on the host of rank={} need {} bytes of memory for {}, "
-                  "but have {} bytes available",
-                  node_count_, machine_, node_count_ * byte_count, purpose, shared_bytes)};
+std::optional<Failure> MemoryAdmission::AdmitBesideSteps(std::uint64_t byte_count,
+                                                         std::uint64_t host_node_bytes,
+                                                         std::string_view purpose) {
+  const std::uint64_t host_bytes = node_count_ * host_node_bytes;
+  if (const std::uint64_t shared_bytes = get_shared_bytes_ ? get_shared_bytes_() : UINT64_MAX;
+      node_count_ > 1 && host_bytes > shared_bytes) {
+    return Failure{FailureCode::kNoCapacity,
+                   fmt::format("the {} nodes on the host of rank={} need {} bytes of memory for "
+                               "{}, but have {} bytes available",
+                               node_count_, machine_, host_bytes, purpose, shared_bytes)};
+  }
+  MemoryReservation reservation(*this);
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t total_bytes = fixed_bytes_ + step_bytes_.GetValue() + byte_count;
+  std::uint64_t credit_bytes = 0;
+  return reservation.RecordShortage(CheckBytes(byte_count, total_bytes + ComputeMargin(total_bytes),
+                                               /*peer_bytes=*/0, credit_bytes),
+                                    purpose);
 }
 
 std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
@@ -81,6 +99,7 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
     // The pools keep the row blocks of earlier steps. The second call releases all free ones.
     SharedChunkPool::ReleaseUnusedMemory();
     SharedChunkPool::ReleaseUnusedMemory();
+    if (release_) release_();
     malloc_trim(0);  // The host and the control groups count the free heap until then.
     available_bytes = get_available_bytes_();
   }
@@ -89,8 +108,7 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
     return MemoryShortage{machine_, required_bytes, available_bytes};
   }
   credit_bytes = std::min(kMaxCreditBytes, ComputeCredit(available_bytes - required_bytes));
-  if (&credit_bytes == &admission_credit_bytes_)
-    peer_credit_bytes_ = (node_count_ - 1) * credit_bytes;
+  peer_credit_bytes_.AddValue((node_count_ - 1) * credit_bytes);
   return std::nullopt;
 }
 
@@ -98,8 +116,7 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
                                                      std::string_view purpose) {
   const std::lock_guard lock(admission_.mutex_);
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
-  const std::uint64_t margin_bytes =
-      std::clamp(total_bytes, MemoryAdmission::kMinMarginBytes, kMaxMarginBytes);
+  const std::uint64_t margin_bytes = ComputeMargin(total_bytes);
   margin_bytes_ = margin_bytes / 2;
   std::optional<Failure> failure =
       RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes, /*peer_bytes=*/0,
@@ -114,7 +131,9 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
     return failure;
   }
   byte_count_ += byte_count;
+  has_admission_ = true;
   admission_.reserved_bytes_ = total_bytes;
+  admission_.step_bytes_.AddValue(total_bytes - admission_.fixed_bytes_);
   return std::nullopt;
 }
 
@@ -124,7 +143,8 @@ std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
   ReturnBytes(byte_count);
   const std::lock_guard lock(admission_.mutex_);
   return RecordShortage(
-      admission_.CheckBytes(byte_count, byte_count + margin_bytes_, admission_.peer_credit_bytes_,
+      admission_.CheckBytes(byte_count, byte_count + margin_bytes_,
+                            has_admission_ ? admission_.peer_credit_bytes_.GetValue() : 0,
                             admission_.allocation_credit_bytes_),
       purpose);
 }
@@ -142,7 +162,10 @@ std::optional<Failure> MemoryReservation::RecordShortage(
 
 void MemoryReservation::SetBytes(std::uint64_t byte_count) {
   const std::lock_guard lock(admission_.mutex_);
-  admission_.reserved_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
+  is_fixed_ = true;
+  const std::uint64_t added_bytes = byte_count - std::exchange(byte_count_, byte_count);  // Wraps.
+  admission_.reserved_bytes_ += added_bytes;
+  admission_.fixed_bytes_ += added_bytes;
 }
 
 void MemoryReservation::ReturnBytes(std::uint64_t byte_count) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "protocol/outcome.h"
 #include "topology/cluster_config.h"
@@ -48,12 +50,13 @@ class MemoryAdmission {
 
   // Ends the credits once in each kCreditLifetime. Only one thread may call it.
   void ExpireCredits(Time now);
-  // Admits `byte_count` that the caller allocates at once. A failure is as in MemoryReservation.
-  [[nodiscard]] std::optional<Failure> AdmitAllocation(std::uint64_t byte_count,
-                                                       std::string_view purpose);
-  // Fails unless the memory that the nodes of the host share has `byte_count` for each of them.
-  [[nodiscard]] std::optional<Failure> AdmitOnAllNodes(std::uint64_t byte_count,
-                                                       std::string_view purpose);
+  // Fails unless `byte_count` fit beside the steps of the last 30 to 60 s, which have precedence,
+  // and the memory that the nodes of the host share has `host_node_bytes` for each of them.
+  [[nodiscard]] std::optional<Failure> AdmitBesideSteps(std::uint64_t byte_count,
+                                                        std::uint64_t host_node_bytes,
+                                                        std::string_view purpose);
+  // `release` runs before a refusal, on any thread, and must not call this object.
+  void SetReleaseCallback(std::function<void()> release);
   // These two are for a BufferLimit. The second returns the size up to which a buffer that now has
   // `used_bytes` may grow.
   [[nodiscard]] std::size_t GetMinBufferBytes() const { return min_buffer_bytes_; }
@@ -61,6 +64,16 @@ class MemoryAdmission {
 
  private:
   friend class MemoryReservation;
+
+  // The largest value of this period and the previous one.
+  struct RecentMaximum {
+    void AddValue(std::uint64_t value) { current = std::max(current, value); }
+    void BeginPeriod() { previous = std::exchange(current, 0); }
+    [[nodiscard]] std::uint64_t GetValue() const { return std::max(previous, current); }
+
+    std::uint64_t previous = 0;
+    std::uint64_t current = 0;
+  };
 
   // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`. Memory
   // that other nodes can use must also have `peer_bytes` left.
@@ -78,12 +91,16 @@ class MemoryAdmission {
   const std::size_t min_buffer_bytes_;
   const std::uint64_t buffer_margin_bytes_;
   Time expiry_time_{};
+  Time peak_expiry_time_{};
   std::mutex mutex_;                  // Guards the following, and the fields of all reservations.
   std::uint64_t reserved_bytes_ = 0;  // Of all reservations.
   std::uint64_t admission_credit_bytes_ = 0;
   std::uint64_t allocation_credit_bytes_ = 0;
   std::uint64_t buffer_credit_bytes_ = 0;  // Smaller buffers need no measurement.
-  std::uint64_t peer_credit_bytes_ = 0;    // Of the other nodes, as of the latest admission.
+  std::uint64_t fixed_bytes_ = 0;          // Those of `reserved_bytes_` that no step has.
+  RecentMaximum step_bytes_;               // The others.
+  RecentMaximum peer_credit_bytes_;        // That the other nodes may still have.
+  std::function<void()> release_;
 };
 
 // Memory that is admitted but not yet allocated, which later admissions do not count as available.
@@ -93,14 +110,15 @@ class MemoryReservation {
   explicit MemoryReservation(MemoryAdmission& admission) : admission_(admission) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
-  ~MemoryReservation() { ReturnAllBytes(); }
+  ~MemoryReservation() { is_fixed_ ? SetBytes(0) : ReturnAllBytes(); }
 
   [[nodiscard]] std::optional<Failure> AdmitBytes(std::uint64_t byte_count,
                                                   std::string_view purpose);
   // Returns bytes that are about to be allocated. Fails if unreserved growth, or the host's other
   // processes, have taken them meanwhile.
   [[nodiscard]] std::optional<Failure> UseBytes(std::uint64_t byte_count, std::string_view purpose);
-  // Reserves exactly `byte_count`, even if they are not available.
+  // Reserves exactly `byte_count`, even if they are not available, for something other than a step.
+  // Such a reservation takes no other call.
   void SetBytes(std::uint64_t byte_count);
   void ReturnBytes(std::uint64_t byte_count);
   void ReturnAllBytes() { ReturnBytes(UINT64_MAX); }
@@ -108,6 +126,8 @@ class MemoryReservation {
   [[nodiscard]] const MemoryShortage& GetShortage() const { return shortage_; }
 
  private:
+  friend class MemoryAdmission;
+
   [[nodiscard]] std::optional<Failure> RecordShortage(const std::optional<MemoryShortage>& shortage,
                                                       std::string_view purpose);
 
@@ -115,6 +135,8 @@ class MemoryReservation {
   std::uint64_t byte_count_ = 0;
   // Half of that of its latest admission, so that the admitted growth need not fail.
   std::uint64_t margin_bytes_ = MemoryAdmission::kMinMarginBytes;
+  bool has_admission_ = false;
+  bool is_fixed_ = false;  // By SetBytes.
   MemoryShortage shortage_;
 };
 

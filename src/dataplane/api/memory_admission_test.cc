@@ -19,5 +19,26 @@ TEST(MemoryAdmissionTest, CreditsOfOtherNodesCountOnlyAgainstSharedMemory) {
   }
 }
 
+TEST(MemoryAdmissionTest, CreditsOfOtherNodesExpire) {
+  std::uint64_t available_bytes = std::uint64_t{8} << 30;
+  MemoryAdmission memory([&] { return available_bytes; }, 0, /*node_count=*/27);
+  MemoryReservation reservation(memory);
+  ASSERT_FALSE(reservation.AdmitBytes(4 << 20, "terms"));
+  available_bytes = 80 << 20;
+  EXPECT_FALSE(MemoryReservation(memory).UseBytes(1 << 10, "an index"));
+  for (const int count : {1, 2}) memory.ExpireCredits(count * MemoryAdmission::kCreditLifetime);
+  EXPECT_FALSE(reservation.UseBytes(1 << 20, "terms"));
+}
+
+TEST(MemoryAdmissionTest, RecentStepsHavePrecedenceOverAPlacement) {
+  MemoryAdmission memory([] { return 100 << 20; }, 0);
+  const auto fits_placement = [&] { return !memory.AdmitBesideSteps(40 << 20, 0, "a placement"); };
+  EXPECT_TRUE(fits_placement());
+  ASSERT_FALSE(MemoryReservation(memory).AdmitBytes(40 << 20, "a batch"));
+  EXPECT_FALSE(fits_placement());
+  for (const int count : {1, 2}) memory.ExpireCredits(std::chrono::minutes(count));
+  EXPECT_TRUE(fits_placement());
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -29,6 +29,8 @@ class LinkEndpoint {
   // Says whether the next frames will be sent without a copy. Their bytes are then queued outside
   // this processor's cache. Affects only speed.
   virtual void SetCacheBypass(Port port, bool bypasses_cache) = 0;
+  // True if an emulated wire whose latency holds `byte_count` may take a further frame.
+  [[nodiscard]] virtual bool HasWireMemory(std::size_t byte_count) = 0;
   // Queues a record of `size` bytes that the neighbor ignores, to measure the link.
   virtual void SendPadding(Port port, std::size_t size) = 0;
   // Takes the counters of this endpoint's frames after a transmission. Not called for unlimited

@@ -88,6 +88,12 @@ std::size_t EmulatedWire::TakeProbeBytes(Time now) {
   return fraction_ == 1 ? channel_->TakeProbeBytes(now) : 0;
 }
 
-bool EmulatedWire::IsFull() const { return delayed_bytes_ >= kMaxDelayedBytes; }
+void EmulatedWire::SetMemoryState(bool has_memory) {
+  memory_limit_bytes_ = has_memory ? SIZE_MAX : delayed_bytes_;
+}
+
+bool EmulatedWire::IsFull() const {
+  return delayed_bytes_ >= std::min(kMaxDelayedBytes, memory_limit_bytes_);
+}
 
 }  // namespace hulmesh

@@ -20,6 +20,9 @@ class EmulatedWire final : public LinkChannel {
   // These two are as in RateLimiter.
   void SetUrgent(bool is_urgent) { limiter_.SetUrgent(is_urgent); }
   void SetWeight(int weight) { limiter_.SetWeight(weight); }
+  [[nodiscard]] std::size_t GetDelayedBytes() const { return delayed_bytes_; }
+  // Without memory, the wire takes no frame before it has released one.
+  void SetMemoryState(bool has_memory);
   // See link_fault.h. Returns false if the connection has lost bytes and must be replaced.
   [[nodiscard]] bool SetFraction(double fraction, Time now);
   [[nodiscard]] bool IsCut() const { return is_cut_; }
@@ -63,6 +66,7 @@ class EmulatedWire final : public LinkChannel {
   RateLimiter limiter_;
   std::deque<DelayedFrame> delayed_frames_;
   std::size_t delayed_bytes_ = 0;
+  std::size_t memory_limit_bytes_ = SIZE_MAX;
   bool is_cut_ = false;
   bool has_lost_bytes_ = false;
   // A connection that was closed during a cut. It stays open, because its FIN would cross the cut.

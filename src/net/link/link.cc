@@ -110,6 +110,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, LinkEndpoint& endpoint) {
       wire_->SetUrgent(endpoint.HasUrgentRecord(port_));
       wire_->SetWeight(endpoint.GetWireWeight(port_));
     }
+    if (wire_ != nullptr) wire_->SetMemoryState(endpoint.HasWireMemory(wire_->GetDelayedBytes()));
     const std::size_t budget = channel_->GetBudget(GetQueuedBytes(endpoint), now);
     if (budget == 0 || sent_bytes >= kMaxTransmitBytes) break;
     if (padding_bytes_ > 0) QueuePadding(endpoint, budget);
