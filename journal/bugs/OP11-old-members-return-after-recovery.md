@@ -30,7 +30,7 @@ A client that had stayed connected got `ResultExpired` or `RankLost` for its ope
 
 ## What remains
 
-Placements, drains and `configure` changes of the old branch are not merged, since the recovered one may have changed the same. Nor is the data of a host that a spare has replaced. Both belong to [U1](U1-recovery-lacks-missed-entries.md).
+Placements, drains and `configure` changes of the old branch are not merged, since the recovered one may have changed the same. They belong to [U1](U1-recovery-lacks-missed-entries.md).
 
 ## Cost
 

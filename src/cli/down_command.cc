@@ -7,7 +7,6 @@
 #include "io/retry.h"
 #include "operations/cluster/cluster_guard.h"
 #include "operations/cluster/etcd_recovery.h"
-#include "operations/cluster/process.h"
 #include "operations/monitor/stop_effects.h"
 
 namespace hulmesh {
@@ -59,12 +58,7 @@ void PrepareStop(const StateDirectory& state_directory, const DownArguments& arg
       (requires_safety && (snapshot.has_running_etcd_member || arguments.removes_files))) {
     RequireEtcdQuorumWithout(state_directory, snapshot.etcd_members, members);
   }
-  if (requires_safety && arguments.removes_files) {
-    for (int member = 0; member < kEtcdMemberCount; ++member) {
-      if (!FindProcess(state_directory.GetEtcdPidPath(member)))
-        ImportOutcomesOfOldMember(state_directory, member);
-    }
-  }
+  if (requires_safety && arguments.removes_files) ImportOutcomesOfStoppedMembers(state_directory);
   if (leader) fmt::print("etcd member {} has taken over as the leader\n", *leader);
 }
 

@@ -164,9 +164,9 @@ def test_last_outcome_of_the_recovered_member_is_copied_once_another_confirms_it
     assert_outcomes_are_known(hosts, steps)
 
 
-@pytest.mark.parametrize("removes_host", [False, True])  # OP11 and OP1046
+@pytest.mark.parametrize("old_host", ["restarted", "removed", "replaced"])  # OP11, OP1046, OP1058
 def test_outcome_of_the_old_members_is_unreachable_until_its_import(
-    create_hosts, tmp_path, removes_host
+    create_hosts, tmp_path, old_host
 ):
     hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
     run_in_parallel(hosts.start, "abcde")
@@ -182,13 +182,18 @@ def test_outcome_of_the_old_members_is_unreachable_until_its_import(
     with hulmesh.connect(tmp_path / "d") as client:
         with pytest.raises(hulmesh.ResultUnreachable, match="run `hulmesh up` on their hosts"):
             client.get_outcome(step.ticket)
-        if removes_host:
-            shutil.rmtree(tmp_path / "b/etcd/1/data")
-            hosts.run("b", "up")
-            hosts.run("c", "down", "--if-safe", "--remove")
-        else:
+        if old_host == "restarted":
             for name in "bc":
                 hosts.assert_refused(name, "Delete ", "up")
+        else:
+            shutil.rmtree(tmp_path / "b/etcd/1/data")
+            hosts.run("b", "up")
+        if old_host == "removed":
+            hosts.run("c", "down", "--if-safe", "--remove")
+        if old_host == "replaced":
+            hosts.change_address("c")
+            hosts.start("c", directory_name="spare")
+            hosts.assert_refused("c", "delete this state directory", "up")
         assert client.get_outcome(step.ticket).step == number
 
 

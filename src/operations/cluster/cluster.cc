@@ -474,6 +474,18 @@ LaunchResult StartMissingProcesses(const StateDirectory& state_directory,
       running_config ? ListChangedSettings(requested_config, config) : std::vector<std::string>()};
 }
 
+// Precedes the advice to delete the directory. Its members' ids now belong to the spare's.
+void ImportOutcomesOfReplacedHost(const StateDirectory& state_directory,
+                                  const LaunchOptions& options) {
+  const StateLock lock(state_directory.GetRoot(), kStateLockTimeout);
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  try {
+    ImportOutcomesOfStoppedMembers(state_directory, options.executable);
+  } catch (const Error& error) {
+    throw Error(fmt::format("this host has been replaced by a spare, but {}", error.what()));
+  }
+}
+
 }  // namespace
 
 // A process may have been told to end before this call, which only its exit shows.
@@ -486,6 +498,9 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
     std::erase_if(pid_paths, std::not_fn(FindProcess));
     try {
       return StartMissingProcesses(state_directory, requested_config, options);
+    } catch (const HostReplaced&) {
+      ImportOutcomesOfReplacedHost(state_directory, options);
+      throw;
     } catch (const Error&) {
       if (std::ranges::none_of(pid_paths, std::not_fn(FindProcess)) || ReadClock() >= deadline ||
           ReadLatestStopTime(state_directory) != stop_time) {

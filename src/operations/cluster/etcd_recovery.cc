@@ -417,6 +417,7 @@ void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member
   try {
     BlockingEtcdClient etcd(LoadDeployment(state_directory), state_directory,
                             kImportRequestTimeout);
+    etcd.DisableFence();  // The import decides no step.
     const HistoryReader current(config, {},
                                 std::bind_front(&BlockingEtcdClient::RunRequest, &etcd));
     if (current.GetReplica().GetRegistry().results.skipped_steps.IsEmpty()) return;
@@ -433,6 +434,14 @@ void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member
                     "keep it, and "
                     "repeat this command while etcd has a quorum; the copy has failed: {}",
                     GetEtcdDataPath(state_directory, member).native(), error.what()));
+  }
+}
+
+void ImportOutcomesOfStoppedMembers(const StateDirectory& state_directory,
+                                    const fs::path& executable) {
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    if (!FindProcess(state_directory.GetEtcdPidPath(member)))
+      ImportOutcomesOfOldMember(state_directory, member, executable);
   }
 }
 

@@ -31,4 +31,8 @@ void RecordCurrentEtcdMember(const StateDirectory& state_directory, int member);
 void ImportOutcomesOfOldMember(const StateDirectory& state_directory, int member,
                                const std::filesystem::path& executable = "/proc/self/exe");
 
+// The same for all stopped members of a state directory that no member will run from again.
+void ImportOutcomesOfStoppedMembers(const StateDirectory& state_directory,
+                                    const std::filesystem::path& executable = "/proc/self/exe");
+
 }  // namespace hulmesh

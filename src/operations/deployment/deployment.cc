@@ -172,11 +172,12 @@ void ResolveHostAddress(Deployment& deployment, int host_index) {
 }
 
 void RequireUnreplacedHost(const Deployment& deployment) {
-  Require<Error>(
+  Require<HostReplaced>(
       deployment.successor_ip.empty(),
-      "host {} at {} has been replaced by a spare at {}; delete this state directory "
-      "with `hulmesh down --remove`. To undo the replacement instead, stop the spare, create "
-      "another directory here with `hulmesh up --prepare-only`, and move machines/*/data into it",
+      "host {} at {} has been replaced by a spare at {}. One `hulmesh up` here copies any outcomes "
+      "that a recovery has missed; after that, delete this state directory with `hulmesh down "
+      "--remove`. To undo the replacement instead, stop the spare, create another directory here "
+      "with `hulmesh up --prepare-only`, and move machines/*/data into it",
       deployment.GetHostName(deployment.local_host_index), deployment.GetLocalIp(),
       deployment.successor_ip);
 }

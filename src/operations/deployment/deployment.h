@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "hulmesh/error.h"
 #include "io/state_directory.h"
 #include "io/tcp_socket.h"
 #include "protocol/host_address.h"
@@ -128,7 +129,11 @@ Deployment UpdateDeployment(const StateDirectory& state_directory,
 
 // Resolves the DNS name of a host again, if it has one. If that fails, the host keeps its address.
 void ResolveHostAddress(Deployment& deployment, int host_index);
-// Throws Error if a spare has replaced this host.
+class HostReplaced : public Error {
+ public:
+  using Error::Error;
+};
+// Throws HostReplaced if a spare has replaced this host.
 void RequireUnreplacedHost(const Deployment& deployment);
 
 }  // namespace hulmesh

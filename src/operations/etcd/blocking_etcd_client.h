@@ -13,6 +13,7 @@ class BlockingEtcdClient {
 
   // Throws Unavailable after `timeout`.
   EtcdResponse RunRequest(const EtcdRequest& request);
+  void DisableFence() { client_.DisableFence(); }
 
  private:
   EtcdClient client_;

@@ -36,6 +36,8 @@ class EtcdClient {
 
   // Takes the addresses after a member or its host has moved.
   void SetDeployment(Deployment deployment);
+  // Until the next SetDeployment, conditional writes apply even if a spare has replaced this host.
+  void DisableFence() { fence_ = {}; }
   // Ends in exactly one response. HostFence extends its condition. A conditional write is repeated
   // on a new leader, so its condition may fail because it has applied.
   void SendRequest(const EtcdRequest& request);
