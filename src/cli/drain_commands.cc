@@ -41,10 +41,13 @@ class Drainer {
     WaitForLateWorkers();
     CheckRemainingMachines();
     const MachineSet newly_drained = machines_ - status_.drained;
+    const bool could_store_results = !LacksDiskSpace();
     // Until the machines are stoppable, an overlapping command that fails can revert their drain.
     do {
       MoveExperts(newly_drained);
     } while (!TryMarkStoppable());
+    if (could_store_results && newly_drained == machines_ && machines_.IsSubsetOf(status_.members))
+      RevertIfCopiesDoNotFit();
     try {
       WaitUntilSafeToStop();
       if (host_index_) {
@@ -63,6 +66,16 @@ class Drainer {
   }
 
   void Undrain() {
+    ReturnToService();
+    fmt::print("Machines {} are in service.\n", machines_.ToString());
+  }
+
+ private:
+  static constexpr Timeout kStatusTimeout{10};
+  static constexpr const char* kSafeStopCondition =
+      "the root, the open steps and the copies of all results have left the machines";
+
+  void ReturnToService() {
     const MachineSet restored_machines =
         options_.keeps_placement ? MachineSet() : machines_ & status_.drained;
     PlacementRows rows;
@@ -79,11 +92,7 @@ class Drainer {
     Require<Error>(drained.IsEmpty(), "another command has drained machines {} meanwhile",
                    drained.ToString());
     if (needs_second_pass_) RestorePlacementAgain(rows, restored_machines);
-    fmt::print("Machines {} are in service.\n", machines_.ToString());
   }
-
- private:
-  static constexpr Timeout kStatusTimeout{10};
 
   // Drains the machines and empties them. After a failure, `newly_drained` return to service.
   void MoveExperts(const MachineSet& newly_drained) {
@@ -283,9 +292,34 @@ class Drainer {
     status_.members = status_.members - status_.suspected;
   }
 
+  // True if steps fail because too many of the disks in service are full.
+  [[nodiscard]] bool LacksDiskSpace() const {
+    return status_.has_capacity_failure &&
+           !CanStoreCopies(snapshot_.config, status_, status_.members, status_.full_disks);
+  }
+
+  // No result expires while no step commits, so waiting would make no space.
+  void RevertIfCopiesDoNotFit() {
+    try {
+      WaitUntil(kSafeStopCondition, [&] { return IsSafeToStop() || LacksDiskSpace(); });
+      if (IsSafeToStop()) return;
+    } catch (const Error& error) {
+      ThrowUnfinishedDrain(error);
+    }
+    const std::string cause = fmt::format(
+        "their copies do not fit on the disks of machines {}; free space, for example with "
+        "`hulmesh results release`",
+        status_.full_disks.ToString());
+    try {
+      ReturnToService();
+    } catch (const Error& error) {
+      ThrowUnfinishedDrain(Error(fmt::format("{}; their return failed: {}", cause, error.what())));
+    }
+    throw Error(fmt::format("{}, because {}", DescribeRevertedDrain(machines_), cause));
+  }
+
   void WaitUntilSafeToStop() {
-    WaitUntil("the root, the open steps and the copies of all results have left the machines",
-              [&] { return IsSafeToStop(); });
+    WaitUntil(kSafeStopCondition, [&] { return IsSafeToStop(); });
     // Others may have failed during the wait. With too few in service, no copy needs a repair.
     CheckRemainingMachines();
     // A result whose copies are all on dead machines counts as lost, and not as one to repair.
