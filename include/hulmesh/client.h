@@ -303,7 +303,8 @@ class Client {
   // StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable, or InvalidArgument for an
   // undecided step.
   RankOutput Fetch(std::uint64_t step, int rank, std::optional<Timeout> timeout = {});
-  // Frees the stored results of all ranks of `step`.
+  // Frees the stored results of all ranks of `step`. A machine that is cut off serves its copies
+  // until it returns.
   void Release(std::uint64_t step, std::optional<Timeout> timeout = {});
 
   // Returns the placement in use. Needs the quorum of etcd.

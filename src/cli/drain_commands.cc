@@ -292,10 +292,9 @@ class Drainer {
     status_.members = status_.members - status_.suspected;
   }
 
-  // True if steps fail because too many of the disks in service are full.
+  // True if too many of the disks in service are full for a further step.
   [[nodiscard]] bool LacksDiskSpace() const {
-    return status_.has_capacity_failure &&
-           !CanStoreCopies(snapshot_.config, status_, status_.members, status_.full_disks);
+    return !CanStoreCopies(snapshot_.config, status_, status_.members, status_.full_disks);
   }
 
   // No result expires while no step commits, so waiting would make no space.

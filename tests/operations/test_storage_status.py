@@ -38,6 +38,40 @@ with hulmesh.connect(directory, [0]) as client:
 run_program("down")
 """
 
+OVERFLOWING_DRAIN_SCRIPT = """
+import json, os, subprocess, sys
+import hulmesh
+from python_support import make_batches
+
+program, directory = sys.argv[1:]
+def run_program(*arguments):
+    command = [program, *arguments, "--state-dir", directory]
+    return subprocess.run(command, stderr=subprocess.PIPE, text=True)
+
+run_program("up", "--torus=3x1x1", "--experts=6", "--top-k=1", "--hidden=2048", "--replicas=2",
+            "--compression=off", "--link-rate=unlimited", "--retain-steps=12", "--prepare-only")
+paths = [f"{directory}/machines/{machine}/data" for machine in range(3)]
+for path in paths:
+    os.makedirs(path, exist_ok=True)
+    subprocess.run(["mount", "-ttmpfs", "-osize=1g", "tmpfs", path], check=True)
+run_program("up")
+with hulmesh.connect(directory, range(3), timeout=100) as client:
+    batches = make_batches(client, 1000)
+    for _ in range(12):
+        client.exchange(batches)
+    # The copies of machine 2 have 48 MB for each of the others.
+    for path in paths[:2]:
+        usage = os.statvfs(path)
+        size = (usage.f_blocks - usage.f_bfree) * usage.f_frsize + (24 << 20)
+        subprocess.run(["mount", f"-oremount,size={size}", path], check=True)
+    process = run_program("drain", "--machines=2", "--timeout=200")
+    assert "stay in service, because their copies do not fit" in process.stderr, process.stderr
+    status = subprocess.check_output([program, "status", "--json", "--state-dir", directory])
+    assert json.loads(status)["drained"] == []
+    client.exchange(batches)
+run_program("down")
+"""
+
 
 def find_storage_problem(run_hulmesh, state_directory):
     process = run_hulmesh(
@@ -78,17 +112,25 @@ def test_hung_disk_is_critical_while_a_step_needs_it(run_hulmesh):
         wait_until(lambda: not find_storage_problem(run_hulmesh, cluster.state_dir))
 
 
-def test_full_disks_are_critical_until_they_have_space(hulmesh_path):
+def run_with_own_mounts(script, hulmesh_path):
     unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--mount-proc", "--kill-child"]
     if subprocess.run([*unshare, "true"], check=False).returncode != 0:
         pytest.skip("user namespaces are not available")
     with tempfile.TemporaryDirectory(prefix="hulmesh-") as parent:
         subprocess.run(
-            [*unshare, sys.executable, "-c", FULL_DISKS_SCRIPT, hulmesh_path, f"{parent}/state"],
+            [*unshare, sys.executable, "-c", script, hulmesh_path, f"{parent}/state"],
             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
             timeout=300,
             check=True,
         )
+
+
+def test_full_disks_are_critical_until_they_have_space(hulmesh_path):
+    run_with_own_mounts(FULL_DISKS_SCRIPT, hulmesh_path)
+
+
+def test_drain_whose_copies_do_not_fit_leaves_the_machine_in_service(hulmesh_path):
+    run_with_own_mounts(OVERFLOWING_DRAIN_SCRIPT, hulmesh_path)
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")

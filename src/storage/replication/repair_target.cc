@@ -107,6 +107,7 @@ void RepairTarget::ContinueRepair(ResultId id) {
     transfer_.StartDownload(std::move(download));
     return;
   } else if (repair.address) {
+    if (repair.is_disk_full) health_.MarkFull(repair.row_count);
     const Reply source_reply = repair.has_slow_source ? Reply::kSourceSlow : Reply::kUnavailable;
     peers_.SendReply(*repair.address, repair.is_disk_full ? Reply::kDiskFull : source_reply);
   }
@@ -118,6 +119,7 @@ void RepairTarget::OpenCopy(Repair& repair, const Seal& seal) {
   Require<CorruptData>(seal.row_count <= kMaxBatchTokenCount, "row_count={} is above {}",
                        seal.row_count, kMaxBatchTokenCount);
   if (!peers_.AdmitCopy(seal.row_count)) repair.number = store_.BeginCopy(seal.row_count);
+  repair.row_count = seal.row_count;
   repair.is_disk_full = !repair.number;
 }
 

@@ -14,7 +14,7 @@ namespace hulmesh {
 class RepairTarget {
  public:
   RepairTarget(StorePeers& peers, CopyStore& store, CopyCatalog& catalog, CopyTransfer& transfer,
-               const DiskHealth& health)
+               DiskHealth& health)
       : peers_(peers), store_(store), catalog_(catalog), transfer_(transfer), health_(health) {}
 
   void EndEpoch();
@@ -29,6 +29,7 @@ class RepairTarget {
     std::optional<ReplyAddress> address;  // Empty after the request's epoch.
     RepairRequest request;                // With the holders that remain to be tried.
     std::optional<CopyNumber> number;
+    std::uint32_t row_count = 0;  // Known once the first row has arrived.
     bool is_disk_full = false;
     bool has_slow_source = false;
     std::optional<Seal> seal;  // Of a complete download whose copy awaits space.
@@ -54,7 +55,7 @@ class RepairTarget {
   CopyStore& store_;
   CopyCatalog& catalog_;
   CopyTransfer& transfer_;
-  const DiskHealth& health_;
+  DiskHealth& health_;
   Time now_{};
   std::map<ResultId, Repair> repairs_;  // Each has a download or a `seal`.
   std::deque<SyncingCopy> syncing_copies_;
