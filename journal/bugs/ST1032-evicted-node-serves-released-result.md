@@ -16,7 +16,7 @@ A fetch asks the rank's own machine first, which answers from its copy and its l
 
 ## Why it has no fix
 
-Take a machine with a copy that reaches neither the other machines nor etcd. Either the others have crashed, and then P4 requires it to serve the fetch ([ST409](ST409-fetch-fails-after-crash-of-first-host.md)), or they have continued without it and released the result.
+Take a machine with a copy that reaches neither the other machines nor etcd. Either the others have crashed, and then P4 requires it to serve the fetch ([ST409](ST409-fetch-waits-for-dead-tracker.md)), or they have continued without it and released the result.
 It cannot tell these apart. A release could instead wait for every holder, but then one dead machine would keep the space of all its results on the live disks.
 
 Asking the root first after a pause was considered. It shortens the interval, but within milliseconds the resumed node has lost its links and is in the state above.

@@ -67,7 +67,7 @@ with hulmesh.connect(directory, range(3), timeout=100) as client:
     process = run_program("drain", "--machines=2", "--timeout=200")
     assert "stay in service, because their copies do not fit" in process.stderr, process.stderr
     status = subprocess.check_output([program, "status", "--json", "--state-dir", directory])
-    assert json.loads(status)["drained"] == []
+    assert json.loads(status)["drained_machines"] == []
     client.exchange(batches)
 run_program("down")
 """
