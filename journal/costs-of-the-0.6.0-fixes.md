@@ -102,7 +102,7 @@ Passes add `--pipelined --expert-mode client`. The hypervisor withheld 5 to 12 C
 | *Fast*, 8 steps | 346, 408, 379 | 381, 384, 420 | 464, 441, 453 | 448, 420, 460 |
 | *Ring*, 10 steps | 185, 200, 203 | 201, 183, 214 | 257, 260, 238 | 264, 255, 244 |
 
-**The slowest pass of four small cases is 13% to 37% longer, by the medians.** The runs did not record which pass that was, and it is not traced. One guess is the root, which now solves the unpriced layers in a quarter of its time during a job's first seconds.
+**The slowest pass of four small cases is 13% to 37% longer, by the medians.** It is [a job's first or second pass](first-passes.md).
 
 The highest load ratio is unchanged in `reference` (0.93-0.94). It rose from 1.45-1.47 to 1.65-1.70 in the uneven passes, and from 1.44-1.58 to 1.60-1.69 in *Fast*; these runs did not check whether 1.2 is achievable there.
 
