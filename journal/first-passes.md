@@ -23,7 +23,7 @@ The slowest pass of four small cases [became 13% to 37% longer](costs-of-the-0.6
 Later passes stay at the level of the third. So these are costs of a cluster's first second, and there are two.
 
 - **With data threads, 10 to 20 consecutive layers take up to 12 ms instead of under 1, once.** In another series, 0.5.0 had 36 to 42 ms for the second pass on 2x2x2, against 61 to 99. It came with the fixes up to 83f5a19d, and also occurs without syncs and in non-durable jobs.
-- **With 16 nodes a CPU, the first pass takes up to twice as long.** It came with the [faster polling](time-small-steps.md#two-causes) or the changes beside it. The fix of [NW900](bugs/NW900-polling-ignores-busy-programs.md) did not remove it: in the only quiet pair of a later series, the first pass took 863 ms against 726 in 0.5.0, and 1057 against 669 with `ecmp`.
+- **With 16 nodes a CPU, the first pass takes up to twice as long.** It came with the [faster polling](time-small-steps.md#two-causes) or the changes beside it. The fix of [NW900](bugs/NW900-polling-beside-busy-programs.md) did not remove it: in the only quiet pair of a later series, the first pass took 863 ms against 726 in 0.5.0, and 1057 against 669 with `ecmp`.
 
 ## Wrong guesses
 
