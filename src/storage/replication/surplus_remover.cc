@@ -40,7 +40,9 @@ void SurplusRemover::Poll(Time now) {
 void SurplusRemover::StartRemoval(ResultId id) {
   if (removals_.contains(id)) return;
   Removal removal{get_holders_(id)};
-  removal.surplus_holders = policy_.ExtractSurplusHolders(id.rank, removal.remaining_holders);
+  // A drained machine keeps its copies, so that its return frees the space that their repair took.
+  removal.surplus_holders =
+      policy_.RemoveExcluded(policy_.ExtractSurplusHolders(id.rank, removal.remaining_holders));
   if (removal.surplus_holders.empty()) return;
   removal.awaited_reply_count = removal.remaining_holders.size();
   for (const MachineId holder : removal.remaining_holders) {
