@@ -14,7 +14,7 @@ The product is right: a killed machine's rank is lost, and a job that stores not
 
 ## Fix
 
-Episodes list machines that are drained and down separately. Accepting all affected ranks would have excused a failure at the death of another job's client.
+An episode of its own lists a drained machine from its stop until the non-durable jobs use it again. The first version covered the drain and the undrain too, which a review rejected. Accepting all affected ranks would have excused a failure at the death of another job's client.
 The rule for a non-durable call's lost ranks did accept that, and no longer does.
 
 ## Cost

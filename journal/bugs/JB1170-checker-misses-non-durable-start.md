@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`CampaignTest.WorkersOfTwoModelsExplainAMismatchAtAJobsFirstStart`.
+`FaultScenarioTest.FailsTheFirstStartOfANonDurableJobBesideTwoUnnamedWorkers`. The seed no longer reaches that state, and no test covers the allowance for a lagging node.

@@ -12,6 +12,7 @@ from history_checker import episodes
 from history_checker.checker import HistoryChecker
 from history_checker.exact_sum import round_to_bf16, sum_terms, widen_bf16
 from history_checker.history import (
+    ACKNOWLEDGED,
     FAILED,
     FETCHED,
     UNKNOWN,
@@ -324,6 +325,8 @@ def test_only_the_loss_of_its_machines_explains_a_non_durable_failure(recorded_h
     call.status, call.failure_reason, call.step = FAILED, "ABANDONED", None
     history.events += [call, Episode("crash", call.start, call.end, **{field: call.ranks})]
     assert ("availability" in list_promises(history)) == (field == "affected_ranks")
+    call.status, call.lost_ranks, call.results = ACKNOWLEDGED, call.ranks[:1], call.results[1:]
+    assert ("eviction" in list_promises(history)) == (field == "affected_ranks")
 
 
 @pytest.mark.parametrize(

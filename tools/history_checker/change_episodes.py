@@ -208,7 +208,7 @@ def run_host_restart(recorder: Recorder, episode: Episode) -> None:
     machines, flag = host.list_indexes("machines"), f"--host={get_name(host)}"
     clients = [client for client in pool.clients if client.spec.ranks[0] in machines]
     workers = [worker for worker in pool.workers if worker.ranks[0] in machines]
-    episode.drained_machines += machines
+    episode.affected_ranks += machines
     episode.announcement_count = len(clients) * pool.shares_group
     episode.permits_failed_steps = changes_owner(recorder)
     step = recorder.get_latest_step()
@@ -218,10 +218,12 @@ def run_host_restart(recorder: Recorder, episode: Episode) -> None:
         pool.kill_client(client)
     for worker in workers:
         pool.kill_worker(worker)
-    cluster.run_command("down", "--if-safe", host=host)
-    recorder.wait_for_steps(2)
-    recorder.fetch_results([step], machines, recorder.select_machine(machines))
-    cluster.run_command("up", host=host)
+    with recorder.record_episode("drained and down", drained_machines=machines):
+        cluster.run_command("down", "--if-safe", host=host)
+        recorder.wait_for_steps(2)
+        recorder.fetch_results([step], machines, recorder.select_machine(machines))
+        cluster.run_command("up", host=host)
+        recorder.wait_for_non_durable_steps()
     for worker in workers:
         pool.start_worker(worker.ranks)
     cluster.interrupt_command(recorder.random.uniform(0, DRAIN_SECONDS), "undrain", flag)

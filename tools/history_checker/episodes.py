@@ -344,15 +344,17 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
 def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
     """Drains a machine and wipes it. Only its rank may be lost: no token, and no result."""
     cluster, target = recorder.cluster, recorder.select_target(episode)
-    episode.drained_machines, episode.affected_machines = episode.affected_machines, []
+    episode.affected_ranks, episode.affected_machines = episode.affected_machines, []
     episode.announcement_count = int([target] in recorder.pool.list_client_ranks())
     step = recorder.get_latest_step()
     cluster.run_command("drain", "--machines", target)
     recorder.wait_for_random_phase()
-    cluster.inject_machine_fault("kill", target)
-    recorder.wait_for_steps(2)
-    fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
-    cluster.inject_machine_fault("restart", target, "--wipe")
+    with recorder.record_episode("drained and down", drained_machines=[target]):
+        cluster.inject_machine_fault("kill", target)
+        recorder.wait_for_steps(2)
+        fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
+        cluster.inject_machine_fault("restart", target, "--wipe")
+        recorder.wait_for_non_durable_steps()
     cluster.run_command("undrain", "--machines", target)
 
 

@@ -47,7 +47,6 @@ TEST(CampaignTest, SeedsWithMinimalBuffersHaveMemoryForOverlappingDispatches) {
 
 TEST(CampaignTest, WorkersOfTwoModelsExplainAMismatchAtAJobsFirstStart) {
   EXPECT_EQ(RunRandomSeed(520902, std::nullopt, nullptr).violation, "");
-  EXPECT_EQ(RunRandomSeed(601854, std::nullopt, nullptr).violation, "");  // A non-durable job.
 }
 
 TEST(CampaignTest, ModelOfASuccessorExplainsAMismatchOfAnEndedClient) {

@@ -782,6 +782,25 @@ TEST_P(FaultScenarioTest, ReportsModelMismatchToARankThatAwaitsItsJobsStart) {
   CheckRecovery();
 }
 
+TEST_P(FaultScenarioTest, FailsTheFirstStartOfANonDurableJobBesideTwoUnnamedWorkers) {
+  setup_ = MakeSetup(ExpertMode::kClient);
+  setup_.has_model_ids = false;
+  setup_.processes = {{{0, 1, 2}, std::nullopt, true}, {{3, 4, 5, 6}, std::nullopt, true}};
+  AddJob(setup_, {{kRank}}, {.max_think_time = 50ms});
+  setup_.groups.back().is_durable = setup_.processes.back().serves_experts = false;
+  run_ = std::make_unique<CheckedRun>(scheduler_, setup_);
+  bool has_mismatch = false;
+  run_->checker.non_durable_calls.on_failure = [&](const Failure& failure) {
+    has_mismatch |= failure.code == FailureCode::kModelMismatch;
+  };
+  run_->AwaitHealthyCluster();
+  for (const std::size_t slot : {0, 1}) run_->launcher.StartProcess(slot);
+  const WorkerTable& workers = run_->checker.history.GetRegistry().workers;
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return HasWorkersOfTwoModels(workers); }, 60s));
+  run_->launcher.StartProcess(2);
+  EXPECT_TRUE(scheduler_.RunUntil([&] { return has_mismatch; }, 60s));
+}
+
 // NW81: an epoch for each restart of machine 2 would restart the commit.
 // The steps must commit with each seed; with a few seeds they do by chance.
 TEST(CrashLoopTest, CommitsStepsWhileTheOnlyPathToOtherMachinesIsInACrashLoop) {
