@@ -20,7 +20,7 @@ Writing the pages at once was rejected unbuilt, since it moves all page faults o
 
 ## Cost
 
-An entry in a map for each allocation of 128 KiB or more. Smaller ones are still not admitted.
+An entry in a map for each allocation of 128 KiB or more. [JB1077](JB1077-admitted-outputs-still-kill-client.md) completes the fix.
 
 ## Test
 

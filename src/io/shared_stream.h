@@ -36,6 +36,7 @@ class SharedStream {
   // The socket must still be open if input has been retained.
   ~SharedStream();
 
+  [[nodiscard]] std::span<std::uint8_t> GetOutputRing() const { return {output_, ring_bytes_}; }
   // Returns the free part of the output ring. It is contiguous.
   [[nodiscard]] std::span<std::uint8_t> GetSpace();
   // Appends the first `byte_count` bytes of GetSpace to the output.

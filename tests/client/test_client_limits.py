@@ -262,13 +262,13 @@ try:
     while len(steps) * token_count < 40960:  # The outputs would take 320 MiB.
         steps.append(client.submit({0: batch}, copy=False))
 except MemoryError as error:
-    print(error, flush=True)
+    print(len(steps) * token_count * 8192 >> 20, error, flush=True)
 os._exit(0)
 """
 
 
-@pytest.mark.parametrize("token_count", [64, 1024])
-def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB1002
+@pytest.mark.parametrize("token_count", [15, 64, 1024])
+def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB1002, JB1077
     with (
         create_control_group(200) as add_process,
         start_small_cluster("2x1x1", hidden=4096) as cluster,
@@ -276,3 +276,5 @@ def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB100
         options = {"preexec_fn": lambda: add_process(os.getpid()), "timeout": 200}
         process = run_script(PIPELINING_SCRIPT, cluster.state_dir, token_count, **options)
     assert "bytes of memory for rows" in process.stdout
+    # The rings and a worker need the rest, unless the outputs are small and written at once.
+    assert token_count == 15 or int(process.stdout.split()[0]) < 140

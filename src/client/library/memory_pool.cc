@@ -47,8 +47,29 @@ Reservations& GetReservations() {
   return *reservations;
 }
 
+void AddReservation(void* address, std::size_t byte_count) {
+  const std::lock_guard lock(GetPoolMutex());
+  GetReservations().byte_counts.emplace(address, byte_count);
+  GetReservations().total_bytes += byte_count;
+}
+
+void RemoveReservation(void* address) {
+  const std::lock_guard lock(GetPoolMutex());
+  GetReservations().total_bytes -= GetReservations().byte_counts.extract(address).mapped();
+}
+
+// Unwritten bytes need half as many again: a worker's buffers fill with them.
+std::uint64_t AddHeadroom(std::uint64_t unwritten_bytes) {
+  return unwritten_bytes + unwritten_bytes / 2;
+}
+
+std::size_t GetReservedBytes() {
+  const std::lock_guard lock(GetPoolMutex());
+  return GetReservations().total_bytes;
+}
+
 // The kernel counts a page against the host or a control group only once it is written.
-std::uint64_t MeasureUnreservedMemory() {
+std::uint64_t MeasureUnreservedMemory(bool has_headroom) {
   const std::size_t page_bytes = sysconf(_SC_PAGESIZE);
   std::uint64_t unwritten_bytes = 0;
   {
@@ -62,6 +83,7 @@ std::uint64_t MeasureUnreservedMemory() {
                          });
     }
   }
+  if (has_headroom) unwritten_bytes = AddHeadroom(unwritten_bytes);
   const std::uint64_t physical_bytes = MeasurePhysicalMemory();
   return std::min(MeasureMappableMemory(),
                   physical_bytes - std::min(physical_bytes, unwritten_bytes));
@@ -71,22 +93,51 @@ std::uint64_t MeasureUnreservedMemory() {
 bool AdmitBytes(std::size_t byte_count, bool is_output) {
   static std::atomic<std::size_t> unmeasured_bytes = 0;  // Of outputs.
   if ((is_output ? unmeasured_bytes += byte_count : byte_count) < kMinAdmittedBytes) return true;
-  std::unique_lock lock(GetPoolMutex());
-  const std::size_t reserved_bytes = GetReservations().total_bytes;
-  lock.unlock();
-  const bool is_admitted = byte_count + kMarginBytes + reserved_bytes <= MeasureMappableMemory() ||
-                           byte_count + kMarginBytes <= MeasureUnreservedMemory();
+  const bool is_admitted =
+      byte_count + kMarginBytes + AddHeadroom(GetReservedBytes()) <= MeasureMappableMemory() ||
+      byte_count + kMarginBytes <= MeasureUnreservedMemory(/*has_headroom=*/is_output);
   if (is_admitted) unmeasured_bytes = 0;
   return is_admitted;
 }
 
+[[noreturn]] void ThrowOutOfMemory(std::size_t byte_count, bool is_output) {
+  throw OutOfMemory(fmt::format(
+      "the client needs {} bytes of memory for rows, but its process has {} bytes available",
+      byte_count + kMarginBytes, MeasureUnreservedMemory(/*has_headroom=*/is_output)));
+}
+
+// Writes the pages at once, and measures only when such outputs reach a new maximum together.
+std::shared_ptr<void> AllocateSmallOutput(std::size_t byte_count) {
+  constexpr std::size_t kMinPageBytes = 4096;
+  static std::atomic<std::size_t> used_bytes = 0;
+  static std::atomic<std::size_t> admitted_bytes = kMinAdmittedBytes;
+  if (used_bytes + byte_count > admitted_bytes) {
+    if (!AdmitBytes(kMinAdmittedBytes, /*is_output=*/true))
+      ThrowOutOfMemory(kMinAdmittedBytes, /*is_output=*/true);
+    admitted_bytes += kMinAdmittedBytes;
+  }
+  auto* const bytes = static_cast<std::uint8_t*>(operator new(byte_count));
+  for (std::size_t offset = 0; offset < byte_count; offset += kMinPageBytes) bytes[offset] = 0;
+  used_bytes += byte_count;
+  return {bytes, [byte_count](void* address) {
+            used_bytes -= byte_count;
+            operator delete(address);
+          }};
+}
+
 }  // namespace
+
+std::shared_ptr<void> ReserveUnwrittenPages(std::span<std::uint8_t> bytes) {
+  AddReservation(bytes.data(), bytes.size());
+  return {bytes.data(), RemoveReservation};
+}
 
 void MemoryPool::Unmapper::operator()(void* address) const { munmap(address, byte_count); }
 
 std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::size_t written_bytes,
                                                 bool is_output) {
   if (byte_count < kMinPooledBytes) {
+    if (is_output) return AllocateSmallOutput(byte_count);
     return {operator new(byte_count), [](void* address) { operator delete(address); }};
   }
   // Pages that are never touched cost nothing, and steps of similar sizes share a size class.
@@ -98,17 +149,9 @@ std::shared_ptr<void> MemoryPool::AllocateBytes(std::size_t byte_count, std::siz
   if (!mapping) mapping = CreateMapping(byte_count, written_bytes, is_output);
   Unmapper unmapper = mapping.get_deleter();
   unmapper.admitted_bytes = std::max(unmapper.admitted_bytes, written_bytes);
-  {
-    const std::lock_guard lock(GetPoolMutex());
-    GetReservations().byte_counts.emplace(mapping.get(), written_bytes);
-    GetReservations().total_bytes += written_bytes;
-  }
+  AddReservation(mapping.get(), written_bytes);
   return {mapping.release(), [weak_pool = weak_from_this(), unmapper](void* address) {
-            {
-              const std::lock_guard lock(GetPoolMutex());
-              Reservations& reservations = GetReservations();
-              reservations.total_bytes -= reservations.byte_counts.extract(address).mapped();
-            }
+            RemoveReservation(address);
             Mapping returned(address, unmapper);
             if (const auto pool = weak_pool.lock()) pool->ReturnMapping(std::move(returned));
           }};
@@ -143,9 +186,7 @@ MemoryPool::Mapping MemoryPool::CreateMapping(std::size_t byte_count, std::size_
     }
     UnmapFreeMappings();
   }
-  throw OutOfMemory(fmt::format(
-      "the client needs {} bytes of memory for rows, but its process has {} bytes available",
-      byte_count + kMarginBytes, MeasureUnreservedMemory()));
+  ThrowOutOfMemory(byte_count, is_output);
 }
 
 void MemoryPool::UnmapFreeMappings() {
@@ -155,10 +196,17 @@ void MemoryPool::UnmapFreeMappings() {
 }
 
 std::uint64_t MemoryPool::MeasureAvailableBytes() {
-  const std::uint64_t byte_count = MeasureMappableMemory();
+  const auto measure_bytes = [] {
+    const std::uint64_t byte_count = MeasureMappableMemory();
+    const std::uint64_t reserved_bytes = GetReservedBytes();
+    // Counting the unwritten pages takes longer, and changes little then.
+    if (8 * reserved_bytes <= byte_count) return byte_count - reserved_bytes;
+    return MeasureUnreservedMemory(/*has_headroom=*/false);
+  };
+  const std::uint64_t byte_count = measure_bytes();
   if (const std::lock_guard lock(GetPoolMutex()); 2 * free_bytes_ <= byte_count) return byte_count;
   UnmapFreeMappings();
-  return MeasureMappableMemory();
+  return measure_bytes();
 }
 
 void MemoryPool::ReturnMapping(Mapping mapping) {

@@ -15,6 +15,10 @@ class OutOfMemory : public Error {
   using Error::Error;
 };
 
+// Makes all pools leave memory for the unwritten pages of `bytes`, which begin at a page, until the
+// result is destroyed.
+[[nodiscard]] std::shared_ptr<void> ReserveUnwrittenPages(std::span<std::uint8_t> bytes);
+
 // Provides memory for rows and reuses it, since a page fault costs more than copying the page. It
 // keeps at most twice as many free bytes as were once in use together.
 // Create it with std::make_shared. Thread-safe, and usable in a forked child.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/library/fork_guard.h"
+#include "client/library/memory_pool.h"
 #include "io/shared_stream.h"
 #include "protocol/client_messages.h"
 
@@ -73,6 +74,7 @@ class MessageStream {
   ForkGuard fork_guard_{socket_.Get()};
   std::uint64_t receive_count_ = 0;
   SharedStream shared_;
+  std::shared_ptr<void> ring_reservation_ = ReserveUnwrittenPages(shared_.GetOutputRing());
   std::deque<Segment> output_;  // What waits for space.
 };
 

@@ -11,8 +11,10 @@ constexpr std::size_t kRowsPerSlot = 4;
 
 std::uint64_t MeasureWorkerMemory(MemoryPool& pool, int worker_count) {
   const std::uint64_t byte_count = pool.MeasureAvailableBytes();
-  return worker_count == 1 ? byte_count
-                           : MeasureMemoryShare(worker_count, MemoryAdmission::kBufferMarginBytes);
+  return worker_count == 1
+             ? byte_count
+             : std::min(byte_count,
+                        MeasureMemoryShare(worker_count, MemoryAdmission::kBufferMarginBytes));
 }
 
 }  // namespace
