@@ -17,7 +17,7 @@ Its `model_id` differed from the other engines', and nothing compared them at th
 The first engine of a launch records its `model_id`. An engine with another fails its start, before it connects, with both ids and the remedy.
 
 Under another supervisor, engines start in any order and several models may share a cluster, so an absent expert proves nothing. But a machine has one worker. So an engine or an expert server fails its start if all machines of an expert serve other models.
-It checks after it has connected, so one of two concurrent starts sees the other. The remaining engines wait as for any absent peer.
+It checks after it has connected, so one of two concurrent starts sees the other. [CN1076](CN1076-engine-that-starts-first-never-answers.md) covers an engine that starts before the others.
 
 ## Cost
 

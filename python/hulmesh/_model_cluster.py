@@ -37,10 +37,15 @@ def check_settings(settings: Any, flags: dict[str, int]) -> None:
             raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")
 
 
-def check_other_models(status: dict[str, Any], slot_arrays: list[Any], model_id: str) -> None:
-    """Raises if all hosts of an expert serve other models, so that none can start for this one."""
+def check_other_models(
+    status: dict[str, Any], slot_arrays: list[Any], model_id: str, is_serving: bool = False
+) -> None:
+    """Raises if all hosts of an expert serve other models, so that none can start for this one.
+
+    A caller that `is_serving` ignores those without a step, which may still fail this check.
+    """
     model_ids: dict[int, set[str]] = {}
-    for job in status["jobs"]:
+    for job in (each for each in status["jobs"] if each["state"] == "running" or not is_serving):
         for rank in set(job["ranks"]) - {*job["lost_ranks"], *job["awaited_ranks"]}:
             model_ids.setdefault(rank, set()).update(filter(None, [job["model_id"]]))
     absent_ranks = {*status["absent_workers"], *status["dead_machines"]}

@@ -213,8 +213,8 @@ def test_only_another_model_on_all_hosts_of_an_expert_excludes_a_model():  # CN4
     from hulmesh._model_cluster import check_other_models
     from hulmesh._placement import read_slot_arrays
 
-    def check_model():
-        check_other_models(cluster.get_status(), read_slot_arrays(first), "own")
+    def check_model(**options):
+        check_other_models(cluster.get_status(), read_slot_arrays(first), "own", **options)
 
     def connect_worker(rank, model_id):
         return cluster.connect([rank], expert_fn=print, model_id=model_id, durable=False)
@@ -224,11 +224,10 @@ def test_only_another_model_on_all_hosts_of_an_expert_excludes_a_model():  # CN4
         check_model()  # A worker may still start on machine 2.
         with connect_worker(2, "own"):
             check_model()
-        with (
-            connect_worker(2, "other"),
-            pytest.raises(hulmesh.InvalidArgument, match=r"ranks \[1, 2\]"),
-        ):
-            check_model()
+        with connect_worker(2, "other"):
+            check_model(is_serving=True)  # Those two may still fail their own check.
+            with pytest.raises(hulmesh.InvalidArgument, match=r"ranks \[1, 2\]"):
+                check_model()
 
 
 def dispatch_batch(client, label):

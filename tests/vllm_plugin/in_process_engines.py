@@ -148,13 +148,17 @@ def check_truncated_checkpoint(model, cluster):
         assert torch.equal(score_prompt(engine), expected)
 
 
-def check_other_model(model, cluster):  # CN414
-    with (
-        hulmesh.LocalCluster("2x1x1", expert_mode="client", **SIZES) as cluster,
-        hulmesh.connect(cluster.state_dir, [1], expert_fn=print, model_id="other"),
-        pytest.raises(hulmesh.InvalidArgument, match="rank 1 serves other"),
-    ):
-        create_engine(model, cluster)
+def check_other_model(model, cluster):  # CN414, CN1076
+    def connect_worker():
+        return hulmesh.connect(cluster.state_dir, [1], expert_fn=print, model_id="other")
+
+    with hulmesh.LocalCluster("2x1x1", expert_mode="client", **SIZES) as cluster:
+        with run_engine(model, cluster) as engine, connect_worker() as worker:
+            worker.exchange({})
+            with pytest.raises(hulmesh.InvalidArgument, match="rank 1 serves other"):
+                score_prompt(engine)
+        with connect_worker(), pytest.raises(hulmesh.InvalidArgument, match="rank 1 serves other"):
+            create_engine(model, cluster)
 
 
 def main():

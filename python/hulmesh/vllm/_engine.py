@@ -18,7 +18,14 @@ from hulmesh._cluster_directory import read_status
 from hulmesh._model_cluster import check_other_models, check_settings, start_model_cluster
 from hulmesh._placement import list_rank_experts, read_slot_arrays
 from hulmesh.client import Client, connect
-from hulmesh.errors import ClientRejected, Error, ExpertFailed, InvalidArgument
+from hulmesh.errors import (
+    ClientRejected,
+    Error,
+    ExpertFailed,
+    FailureReason,
+    InvalidArgument,
+    TokensRefused,
+)
 from hulmesh.results import StepResult
 from hulmesh.vllm._expert_store import ExpertStore
 from hulmesh.vllm._launch_files import accept_requests, check_model_id
@@ -28,6 +35,7 @@ from hulmesh.vllm._worker_calls import guard_methods, override_methods, reject_c
 
 # A refusal comes at once, so repeating without a pause would occupy the nodes.
 _RETRY_INTERVAL_SECONDS = 0.05
+_MODEL_CHECK_INTERVAL_SECONDS = 2  # Each check starts a process.
 _PERMANENT_ERRORS = (ClientRejected, ExpertFailed, InvalidArgument)
 
 _logger = init_logger("vllm.hulmesh")  # vLLM's handlers print only its own hierarchy.
@@ -124,6 +132,7 @@ class Engine:
         for parameter in model.parameters():
             parameter.data = parameter.data.new_empty(0)
         with self._connect_worker(device) as client:
+            self._repeat_step(client, 0, {})  # Shows the engines that its start has succeeded.
             while True:
                 try:
                     client.serve()
@@ -157,18 +166,18 @@ class Engine:
         with contextlib.ExitStack() as undo:
             undo.callback(client.close, wait=False)
             # After the connection, so that one of two concurrent starts sees the other.
-            self._check_other_models(client)
+            self._check_other_models(client, is_serving=False)
             undo.pop_all()
         _logger.info("Hulmesh: rank=%d serves model_id=%s", rank, store.model_id)
         return client
 
-    def _check_other_models(self, client: Client) -> None:
+    def _check_other_models(self, client: Client, is_serving: bool) -> None:
         try:
             status, placement = read_status(Path(self._options.state_dir)), read_slot_arrays(client)
         except Error as error:  # The engine then waits for its experts, as for absent ones.
             _logger.warning("Hulmesh: cannot compare the other engines' model_id: %s", error)
         else:
-            check_other_models(status, placement, self._store.model_id)
+            check_other_models(status, placement, self._store.model_id, is_serving)
 
     def _exchange_tokens(self, layer: int, x: Any, topk_idx: Any, topk_weights: Any) -> Any:
         if self._client is None:
@@ -187,8 +196,8 @@ class Engine:
 
     def _repeat_step(self, client: Client, layer: int, batches: Batches) -> StepResult:
         """Has no limit: an exception would end the engine, and with its experts gone, the other
-        engines would follow."""
-        logged_type = None
+        engines would follow. The exception is an engine whose model can never be complete."""
+        logged_type, check_time = None, time.monotonic() + _MODEL_CHECK_INTERVAL_SECONDS
         while True:
             try:
                 return client.exchange(batches, layer)
@@ -198,4 +207,10 @@ class Engine:
                 if type(error) is not logged_type:
                     _logger.warning("Hulmesh: repeating layer=%d after: %s", layer, error)
                 logged_type = type(error)
+                is_mismatch = getattr(error, "reason", None) == FailureReason.MODEL_MISMATCH
+                if (
+                    is_mismatch or isinstance(error, TokensRefused)
+                ) and time.monotonic() > check_time:
+                    self._check_other_models(client, is_serving=True)
+                    check_time = time.monotonic() + _MODEL_CHECK_INTERVAL_SECONDS
                 time.sleep(_RETRY_INTERVAL_SECONDS)
