@@ -56,15 +56,15 @@ A sweep that loads and evaluates checkpoints shifts if one process skips a load 
 | **A checksum after each named change, compared before each pass without an index** | Chosen. The pass's first step carries the result, so all processes raise together |
 
 An optimizer's step is named by the preceding iteration until a pass has used its result. A pass also raises if only some processes with trainable experts have taken that step.
-A pass that continues the previous one's key-value cache is not checked, so `generate` reads the experts once.
+One call of `generate` reads the experts once. The first version exempted any pass that continued a cache (CN1078), and refused conversions and repeated indexes (CN1075).
 
 | Checksum of 250 MB in BF16, on one core | GB/s | Result |
 |---|---|---|
 | One 64-bit sum | 7.5 | Misses permutations |
 | CRC-32 | 1.9 | Needs a copy from a GPU |
-| 32-bit sums of the rows and columns | 0.8-1.0 | Slow, because of the conversion |
+| **32-bit sums of the rows and columns** | 0.8-1.0 | Chosen, although the conversion makes it slow |
 | 16-bit sums of the rows and columns | 3.7 | Misses a negation |
-| **The same, with each row's maximum** | 1.9-2.1 | Chosen |
+| The same, with each row's maximum | 1.9-2.1 | Chosen at first. It misses a negation in float32 (CN1078) |
 
 ## What remains
 

@@ -14,7 +14,7 @@ A recomputation finds its layer by the sequence number of the running node ([CN5
 
 ## Fix
 
-It uses the outermost node of the call stack, which the forward pass has created.
+It uses the outermost node of the call stack that has itself recomputed a layer ([CN1079](CN1079-nested-backward-pairs-different-layers.md)).
 
 ## Cost
 

@@ -17,7 +17,7 @@ Version 0.4.0 tried to infer a skip from labels, timeouts and hooks on the model
 ## Fix
 
 With peers, a dispatch or a trainable step needs an iteration or a label, and a pass that trains experts needs an iteration or `Trainer`.
-Any other pass of a model in training raises if a process has changed its experts without a name: an optimizer's step after an iteration, or the index of `update_experts`. [The design](../launch-and-batch-identity.md) has the options.
+Any other pass of a model in training raises if a process has changed its experts without a name: an optimizer's step after an iteration, a conversion's dtype, or the index of `update_experts`. [The design](../launch-and-batch-identity.md) has the options.
 
 ## What remains: DeepEP without `begin_layer`
 
@@ -32,7 +32,7 @@ The same argument holds for evaluation. There, Q is only a program that changes 
 ## Cost
 
 Such programs must name their batches and changes. An iteration takes two steps without tokens; a label costs nothing.
-With several processes, an optimizer's step reads the experts once more, and so does each pass outside of an iteration, except one that continues a generation. One core reads about 2 GB/s, against 3.8 for a step of plain SGD.
+With several processes, an optimizer's step reads the experts once more, and so does each pass outside of an iteration, except the later ones of a `generate`. One core reads about 0.9 GB/s, against 3.8 for a step of plain SGD.
 With 36 MiB of experts in each of two processes and 10 tokens, an evaluation pass took 52-55 ms of CPU time instead of 37-41. A training step with AdamW (235-258 against 248-269) and a generation of nine tokens (236-322 against 231-272) were within the noise of a busy host.
 
 ## Test

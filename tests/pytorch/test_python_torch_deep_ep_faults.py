@@ -224,6 +224,42 @@ def test_recomputations_pair_only_within_one_layer(skips_layers, is_reentrant): 
         run_thread_ranks(2, run_rank)
 
 
+def test_recomputations_within_an_enclosing_backward_pass_pair_only_within_one_layer():  # CN1079
+    from torch.utils.checkpoint import checkpoint
+
+    from hulmesh import deep_ep
+
+    class KeptGraph(torch.autograd.Function):
+        @staticmethod
+        def forward(context, x, outputs):
+            context.output = outputs[0]
+            return x.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            context.output.backward(gradient)
+            return None, None
+
+    def run_layer(buffer, x):
+        rows, _, handle = dispatch_rows(buffer, x, torch.tensor([[1 - buffer.rank, -1]]))
+        return buffer.combine(rows, handle)[0]
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, state_dir=cluster.state_dir)
+        x, outputs = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True), []
+        for layer in range(2):
+            buffer.begin_layer(layer)
+            outputs.append(checkpoint(run_layer, buffer, x, use_reentrant=True))
+        try:
+            with pytest.raises((hulmesh.StepFailed, hulmesh.TokensRefused)):
+                KeptGraph.apply(x, outputs[rank:]).sum().backward()
+        finally:
+            buffer.destroy()
+
+    with start_cluster(2) as cluster:
+        run_thread_ranks(2, run_rank)
+
+
 def test_nested_recomputations_pair_on_another_thread():  # CN1166
     """Autograd runs the nodes of a GPU on a thread that numbers its own nodes."""
     from torch.utils.checkpoint import checkpoint

@@ -190,3 +190,10 @@ def test_model_id_includes_each_value_that_the_activation_reads(cluster, express
             return parallelism._experts.weights.version.model_id
 
     assert get_model_id(1.5, False) == get_model_id(1.5, True) != get_model_id(2.5, False)
+
+
+def test_compiled_activation_has_the_plain_outputs(cluster):  # CN1081
+    model = create_model()
+    expected = compute_logits(model)
+    get_plain_experts(model, 1).act_fn = torch.compile(torch.nn.SiLU(), backend="eager")
+    assert_outputs_are_plain(model, cluster, expected)

@@ -3,7 +3,7 @@
 import pytest
 
 import hulmesh
-from torch_support import torch
+from torch_support import spawn_ranks, torch
 from transformers_support import (
     EXPERT_COUNT,
     MODEL_SETTINGS,
@@ -159,3 +159,19 @@ def test_trainer_omits_no_frozen_expert_that_an_update_has_changed(tmp_path):  #
     with pytest.raises(hulmesh.InvalidArgument, match=r"torch\.save"):
         create_trainer(model, tmp_path).save_model()
     assert not list(tmp_path.iterdir())
+
+
+def train_after_a_write(rank, output_directory):
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(create_model())
+    with model.expert_parallelism as parallelism:
+        parallelism.begin_training(requires_grad=False)
+        list_expert_parameters(model)[0].data.mul_(1 + rank)
+        with pytest.raises(hulmesh.InvalidArgument, match="updated ones"):
+            create_trainer(model, output_directory / str(rank), save_steps=1).train()
+
+
+def test_trainer_omits_no_frozen_expert_that_another_process_has_written(tmp_path):  # CN1080
+    pytest.importorskip("accelerate")
+    spawn_ranks(2, train_after_a_write, tmp_path)

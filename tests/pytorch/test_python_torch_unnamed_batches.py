@@ -12,9 +12,11 @@ from transformers_support import (
     compute_logits,
     create_scaled_model,
     generate_tokens,
+    make_prompt,
     run_backward,
     run_model_ranks,
     start_model_cluster,
+    transformers,
 )
 
 
@@ -98,3 +100,38 @@ def test_evaluation_needs_no_index_after_the_optimizer_step_of_an_iteration(faul
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
+
+
+def test_evaluation_follows_each_change_that_all_processes_name():  # CN1075
+    def check_rank(rank, model, barrier):
+        parallelism, optimizer = model.expert_parallelism, torch.optim.SGD(model.parameters(), 0.1)
+        parallelism.begin_training()
+        for index in (5, 5, 4):
+            run_backward(model, rank)
+            with parallelism.update_experts(index):
+                scale_parameters(model, 0.5)
+            optimizer.step()
+            compute_logits(model.eval())
+        compute_logits(model.float())
+        scale_parameters(model, 2)
+        with pytest.raises(hulmesh.InvalidArgument, match="has changed"), parallelism.join_passes():
+            compute_logits(model.bfloat16())
+        with parallelism.update_experts(6):
+            pass
+        compute_logits(model)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_call_that_continues_a_cache_sees_a_negation_of_float32_experts():  # CN1078
+    def check_rank(rank, model, barrier):
+        model.expert_parallelism.begin_training()
+        options = {"past_key_values": transformers.DynamicCache(), "max_new_tokens": 2}
+        tokens = model.generate(make_prompt(0), **options)
+        scale_parameters(model, (1, -1)[rank])
+        with pytest.raises(hulmesh.InvalidArgument, match="has changed"):
+            model.generate(tokens, **options)
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, dtype=torch.float32)

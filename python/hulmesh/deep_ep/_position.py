@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import torch
+from torch.autograd.function import BackwardCFunction
 
 from hulmesh.errors import Error, InvalidArgument
 
@@ -29,16 +30,20 @@ _LAYER_FLAG = 1 << 32
 _MAX_ROUTE_NUMBER = 15991  # A prime far from a power of two, so that nearby routes differ.
 _MAX_LAYER_DISPATCH_COUNT = (1 << (_LAYER_SHIFT - _DISPATCH_SHIFT)) - 1
 _MAX_RECORDED_LAYER_COUNT = 4096  # Above those of the micro-batches that await a backward pass.
+_RECOMPUTATION_FLAG = "_hulmesh_has_recomputed"  # Of a node whose backward call has dispatched.
 
 
-def _find_outermost_node() -> Any:
-    """Returns the running node of the caller's own backward pass, or None. A reentrant checkpoint
-    creates further nodes, whose sequence numbers are those of its recomputation and thread."""
+def _find_recomputing_node() -> Any:
+    """Returns the running node of autograd, or None. Within the backward pass of a graph that an
+    enclosing node has recomputed, returns that node: the graph's sequence numbers are those of
+    the recomputation and its thread."""
     node = torch._C._current_autograd_node()
+    if isinstance(node, BackwardCFunction):
+        vars(node)[_RECOMPUTATION_FLAG] = True
     for frame, _ in traceback.walk_stack(None) if node is not None else ():
         if frame.f_globals is vars(torch.autograd.function):
             owner = frame.f_locals.get("self")
-            node = owner if isinstance(owner, torch.autograd.function.BackwardCFunction) else node
+            node = owner if hasattr(owner, _RECOMPUTATION_FLAG) else node
     return node
 
 
@@ -78,7 +83,7 @@ class CallPosition:
     def get_dispatch_label(self) -> int:
         """Returns the label of a new route. Recomputations follow the last layer's index, and a
         rank that has left a layer has fewer, so their count does not identify them."""
-        if not self._layers or (node := _find_outermost_node()) is None:
+        if not self._layers or (node := _find_recomputing_node()) is None:
             return self.label
         count = bisect.bisect_right(self._layers, node._sequence_nr(), key=operator.itemgetter(0))
         return self.label | (self._layers[count - 1][1] % _MAX_ROUTE_NUMBER + 1 if count else 0)

@@ -64,3 +64,22 @@ def is_strict_load() -> bool:
     code = sys.modules["torch"].nn.Module.load_state_dict.__code__
     frames = (frame for _, frame in _walk_frames() if frame.f_code is code)
     return next((frame.f_locals["strict"] for frame in frames), False)
+
+
+def _mark_call(module_name: str, function_name: str, mark: str) -> bool | None:
+    """Returns whether the innermost such call already had `mark`, or None if none is running."""
+    for module, frame in _walk_frames():
+        if module == module_name and frame.f_code.co_name == function_name:
+            has_mark, frame.f_locals[mark] = mark in frame.f_locals, True
+            return has_mark
+    return None
+
+
+def is_later_in_generate(mark: str) -> bool:
+    """Returns whether the running `generate` of Transformers has made this call before."""
+    return _mark_call("transformers.generation.utils", "generate", mark) is True
+
+
+def is_first_in_trainer(mark: str) -> bool:
+    """Returns whether `Trainer.train` is running, and has not made this call before."""
+    return _mark_call(_TRAINER_MODULE, "train", mark) is False

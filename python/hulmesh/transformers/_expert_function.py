@@ -1,7 +1,10 @@
 """Computes the outputs of a process's experts of one layer."""
 
+import contextlib
 import functools
 import numbers
+import threading
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -10,6 +13,7 @@ from torch.utils._pytree import tree_leaves
 
 # Attributes that leave the function of a module unchanged.
 _IGNORED_ATTRIBUTES = ("training", "forward", "expert_shapes", "trainable_names")
+_stance_lock = threading.Lock()
 
 
 def _describe_value(value: object) -> object:
@@ -71,6 +75,14 @@ def _apply_activation(module: Any, rows: torch.Tensor) -> torch.Tensor:
     return module._apply_gate(rows) if module.has_gate else module.act_fn(rows)
 
 
+@contextlib.contextmanager
+def _disable_compiler() -> Iterator[None]:
+    """Also for a callee that is compiled. The stance, new in PyTorch 2.6, is process-wide."""
+    set_stance = getattr(torch.compiler, "set_stance", contextlib.nullcontext)
+    with _stance_lock, set_stance("force_eager"):
+        yield
+
+
 def trace_activation(module: Any, device: torch.device | str) -> list[object]:
     """Returns the calls of the activation of the experts `module`, with their constants, wherever
     it reads those. Unlike its outputs, they do not depend on the processor."""
@@ -81,7 +93,7 @@ def trace_activation(module: Any, device: torch.device | str) -> list[object]:
     flags = {each: each.training for each in module.modules()}
     try:
         module.eval()
-        with torch.no_grad(), _CallRecorder(rows) as recorder:
+        with _disable_compiler(), torch.no_grad(), _CallRecorder(rows) as recorder:
             _apply_activation(module, rows)
     finally:
         for each, is_training in flags.items():

@@ -6,7 +6,7 @@ import multiprocessing.util
 import os
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
@@ -319,9 +319,20 @@ class ExpertParallelism:
         weights = self._experts.weights
         if weights.version.digests and not weights.has_directory:
             return True
-        if isinstance(self._state, TrainingState) and self._state.has_changed_experts():
+        if isinstance(self._state, TrainingState) and self._state.has_changed_experts:
             return True
         return any(map(self._experts.is_trainable, range(len(self._module_names))))
+
+    def _convert_model(
+        self, convert_tensor: Callable[[Any], Any]
+    ) -> contextlib.AbstractContextManager[None]:
+        """Encloses the model's `_apply`."""
+        self._experts.check_conversion(convert_tensor)
+        if isinstance(self._state, TrainingState):
+            source = torch.empty(0, dtype=self.model.dtype, device=self.model.device)
+            if (dtype := convert_tensor(source).dtype) != source.dtype:
+                return self._state.convert_experts(dtype)
+        return contextlib.nullcontext()
 
     def _is_training_pass(self) -> bool:
         return torch.is_grad_enabled() and any(each.training for each in self._experts.modules)
@@ -365,7 +376,7 @@ class ExpertParallelism:
             reject_tangent(parameter)
 
     @torch.compiler.disable
-    def _begin_pass(self, module: Any, arguments: object, options: dict[str, Any]) -> None:
+    def _begin_pass(self, module: Any, *hook_arguments: object) -> None:
         """`module` is the model, or its base model, whose call within the model's is no pass."""
         if module is not self.model and self._pass.modules == [self.model]:
             self._pass.modules.append(module)
@@ -376,8 +387,7 @@ class ExpertParallelism:
         if is_training := self._is_training_pass():
             self._prepare_training_pass()
         if isinstance(self._state, TrainingState):
-            trainer_step = find_trainer_step() if is_training else None
-            self._state.begin_pass(is_training, trainer_step, options.get("past_key_values"))
+            self._state.begin_pass(is_training, find_trainer_step() if is_training else None)
 
     def _prepare_training_pass(self) -> None:
         """Keeps serving if the placement permits no gradients. Modules above the experts train."""

@@ -90,7 +90,7 @@ def _make_batch(client: Client, experts: Sequence[int]) -> tuple[Any, Any, Any]:
 
 
 def reduce_maximum(
-    client: Client, values: Sequence[int], timeout: float | None, index: int | None
+    client: Client, values: Sequence[int], timeout: float | None, index: object
 ) -> list[int]:
     """Returns the maximum of each of the small `values` over all ranks. The host of expert 0
     computes it, so that expert must have no replica. All ranks must pass the same `index`."""

@@ -45,12 +45,16 @@ _JOIN_HINT = (
 )
 _UPDATE_HINT = (
     "in all processes, write the experts within `with model.expert_parallelism."
-    "update_experts(index)` with an ascending index, or run the pass within run_iteration(index)"
+    "update_experts(index)`, or run the pass within run_iteration(index)"
 )
 _RECOVERY_HINT = (
     "to repeat or skip a batch, run each iteration within "
     "`with model.expert_parallelism.run_iteration(index)`"
 )
+
+
+class _UnnamedChangeError(InvalidArgument):
+    """All processes raise it in the first step of a pass, so their calls still pair."""
 
 
 class _Activity(enum.IntEnum):
@@ -69,6 +73,7 @@ class _Vote(NamedTuple):
     is_not_training: int
     has_trainable_experts: int = 0
     recorded_layer_count: int = 0  # The upper MoE layers that the backward pass must reach.
+    has_change_before_trainer: int = 0  # Trainer's checkpoints must then not omit the experts.
     # For a pass without an index. See ExpertChanges.
     has_unnamed_change: int = 0
     awaits_step: int = 0
@@ -87,9 +92,8 @@ class TrainingState:
         has_failed: bool,
     ) -> None:
         self.client = client
-        self._has_trained_experts = False  # In any process.
+        self.has_changed_experts = False  # By training or an update, in any process.
         self._changes = ExpertChanges(experts) if has_peers else None
-        self._cache: Any = None  # Of a pass that has not voted.
         self._experts = experts
         self._gradients = gradients
         self._layer_count = len(experts.modules)
@@ -114,20 +118,19 @@ class TrainingState:
                 self._changes.close()
             self.client.close(wait=False)
 
-    def has_changed_experts(self) -> bool:
-        """Returns whether any process may have trained or updated its experts."""
-        has_updates = self._changes is not None and self._changes.update_index >= 0
-        return self._has_trained_experts or has_updates
-
     def update_experts(self, index: int | None) -> contextlib.AbstractContextManager[None]:
         if index is None or self._changes is None:
             return contextlib.nullcontext()
+        self.has_changed_experts = True
         return self._changes.name_update(index)
 
-    def begin_pass(self, is_training: bool, trainer_step: int | None, cache: Any) -> None:
-        """`trainer_step` names the weights of a pass that Transformers' Trainer runs. `cache` has
-        the keys and values of earlier passes, or is None."""
-        self._trainer_step, self._cache = trainer_step, cache
+    def convert_experts(self, dtype: torch.dtype) -> contextlib.AbstractContextManager[None]:
+        changes = self._changes
+        return contextlib.nullcontext() if changes is None else changes.name_conversion(dtype)
+
+    def begin_pass(self, is_training: bool, trainer_step: int | None) -> None:
+        """`trainer_step` names the weights of a pass that Transformers' Trainer runs."""
+        self._trainer_step = trainer_step
         if not is_training:
             self._skip_failed_iteration(None)
         self._check_pairing()
@@ -155,7 +158,10 @@ class TrainingState:
 
     def abort_pass(self, error: BaseException | None) -> None:
         """Fails the others' next step, and every later pass until the next iteration."""
-        self._has_failed, self._pending_activity, self._cache = True, None, None
+        self._pending_activity = None
+        if isinstance(error, _UnnamedChangeError):
+            return
+        self._has_failed = True
         if self._has_peers and not self._is_in_iteration:
             reason = f"a pass of rank {self.client.ranks[0]} has raised {error!r}"
             with contextlib.suppress(Error):  # The client may be closed.
@@ -227,33 +233,38 @@ class TrainingState:
                 + _RECOVERY_HINT
             )
 
-    def _describe_changes(self, vote: _Vote) -> tuple[_Vote, int | None]:
-        """Returns `vote` with the state of the experts, and the index that names their values."""
-        index = None if vote.is_not_training else self._trainer_step
-        changes, cache, self._cache = self._changes, self._cache, None
+    def _describe_changes(self, vote: _Vote) -> tuple[_Vote, object]:
+        """Returns `vote` with the state of the experts, and the name of their values."""
+        changes, index = self._changes, None if vote.is_not_training else self._trainer_step
         has_index = index is not None or self._is_in_iteration or is_called_by_trainer("train")
-        if changes is None or has_index:
+        if changes is None:
             return vote, index
-        return vote._replace(
-            has_unnamed_change=changes.has_unnamed_change(cache),
-            awaits_step=changes.awaits_step,
+        if has_index:
+            return vote._replace(
+                has_change_before_trainer=changes.has_change_before_trainer()
+            ), index
+        vote = vote._replace(
+            has_unnamed_change=changes.has_unnamed_change(),
+            awaits_step=changes.is_trained and not changes.has_stepped,
             has_stepped=changes.has_stepped,
-        ), changes.update_index if changes.update_index >= 0 else None
+        )
+        return vote, changes.names or None
 
-    def _take_vote(self, vote: _Vote, index: int | None, timeout: float | None = None) -> _Vote:
+    def _take_vote(self, vote: _Vote, index: object, timeout: float | None = None) -> _Vote:
         result = _Vote(*reduce_maximum(self.client, vote, timeout, index))
+        self.has_changed_experts |= bool(result.has_change_before_trainer)
         if result.activity == _Activity.TRAINING and result.is_not_training:
             raise Error(f"only some processes have begun a training pass; {_JOIN_HINT}")
         if result.activity < _Activity.EVALUATING or result.has_trainable_experts:
             return result  # No pass follows, or one that needs an index.
         if result.has_unnamed_change:
-            raise InvalidArgument(
+            raise _UnnamedChangeError(
                 "a process has changed its experts other than by an optimizer's step after an "
                 "iteration, so one that skips a change and its pass would mix two models; "
                 + _UPDATE_HINT
             )
         if result.awaits_step and result.has_stepped:
-            raise InvalidArgument(
+            raise _UnnamedChangeError(
                 "only some processes have taken an optimizer's step for their trainable experts "
                 f"since the latest iteration; if that is intended, then {_UPDATE_HINT}"
             )
@@ -276,7 +287,7 @@ class TrainingState:
             )
         if result.has_trainable_experts:
             self._gradients.prepare_pass()
-            self._has_trained_experts = True
+            self.has_changed_experts = True
             if self._changes is not None:
                 self._changes.record_training_pass(trainable_layer in layers)
         self._first_recorded_layer = len(layers) - result.recorded_layer_count

@@ -94,13 +94,13 @@ def _guard_optimizer_state() -> None:
 _guard_optimizer_state()
 
 
-def guard_conversion(model: Any, check_conversion: Callable[[Callable[[Any], Any]], None]) -> None:
-    """Makes `model.to` raise before it has rounded any parameter, if the experts reject it."""
+def guard_conversion(model: Any, open_scope: Callable[[Callable[[Any], Any]], Any]) -> None:
+    """Runs `model.to` within `open_scope(fn)`, which can raise before any parameter is rounded."""
     convert_model = model._apply
 
     def check_and_convert_model(fn: Callable[[Any], Any], recurse: bool = True) -> Any:
-        check_conversion(fn)
-        return convert_model(fn, recurse)
+        with open_scope(fn):
+            return convert_model(fn, recurse)
 
     model._apply = check_and_convert_model
 

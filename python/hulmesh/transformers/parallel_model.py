@@ -50,7 +50,7 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, 
     for layer, module in enumerate(experts.modules):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
         module.config = copy_config(module, IMPLEMENTATION_NAME)
-    guard_conversion(model, experts.check_conversion)
+    guard_conversion(model, parallelism._convert_model)
     guard_loading(model, parallelism.update_experts)
     guard_saving(
         model,
@@ -60,7 +60,7 @@ def _install_hooks(parallelism: ExpertParallelism, checkpoint: Any, group: Any, 
     )
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
     for module in {model, model.base_model}:
-        module.register_forward_pre_hook(parallelism._begin_pass, prepend=True, with_kwargs=True)
+        module.register_forward_pre_hook(parallelism._begin_pass, prepend=True)
         module.register_forward_hook(parallelism._end_pass)
         module.register_forward_hook(parallelism._leave_module, always_call=True)
     model.expert_parallelism = parallelism
