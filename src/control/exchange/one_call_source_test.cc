@@ -397,8 +397,8 @@ TEST_F(HedgeTest, HedgesStopAtTheBudget) {
   StartTokens(1000);
   SuspectHosts({1});
   SuspectHosts({7});
-  EXPECT_THAT(machines[1].requests,
-              SizeIs(testing::AllOf(testing::Ge(1000 + 256), testing::Le(1000 + 256 + 10))));
+  // Each hedge repays 1 of its cost of 128, so 1,000 allow 8 more, and the 256 of the reserve 3.
+  EXPECT_THAT(machines[1].requests, SizeIs(1000 + 8 + 256 + 3));
   AnswerRequests({7, 1});
   EXPECT_THAT(machines[0].results[0], SizeIs(1000));
 }

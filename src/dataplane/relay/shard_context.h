@@ -6,6 +6,7 @@
 #include "dataplane/api/memory_admission.h"
 #include "dataplane/api/shard_environment.h"
 #include "dataplane/api/shard_events.h"
+#include "dataplane/relay/hedge_budget.h"
 #include "dataplane/relay/relay.h"
 #include "routing/replica_balancer.h"
 #include "routing/router.h"
@@ -31,7 +32,7 @@ struct ShardContext {
   std::size_t open_token_count = 0;  // Of the relays of the current epoch.
   // Of the other relays. Some of these tokens are never answered.
   std::size_t earlier_open_token_count = 0;
-  std::uint32_t hedge_debt = 0;  // In tokens that the sources must send to repay their hedges.
+  HedgeBudget hedge_budget;
   // As in the worker's latest reply. The workers of other machines run the same model.
   bool are_calls_cheap = false;
   // For the control plane.

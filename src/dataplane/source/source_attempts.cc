@@ -24,10 +24,6 @@ constexpr std::uint32_t kMinWindowTokenCount = 64;
 // A step is long if its links need several round trips of a token.
 constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
-// The hedges of a shard's sources add at most one in this many tokens, after a burst. A step waits
-// for its last token, so a burst covers all that the job has in flight, and this many more.
-constexpr std::uint32_t kTokensPerHedge = 128;
-constexpr std::size_t kExtraHedgeCount = 256;
 // The batch's admission covers this many attempts. Their table doubles.
 constexpr std::uint32_t kInitialAttemptCount = 64;
 // The heap's overhead for a route, its backup paths, and the record of a token's retries.
@@ -105,7 +101,7 @@ void Source::ScheduleRetry(std::uint32_t token_index, Duration& delay) {
 }
 
 void Source::SendAttempt(std::uint32_t token_index, TokenRoute& route) {
-  context_.hedge_debt -= std::min(context_.hedge_debt, 1U);
+  context_.hedge_budget.RecordSentToken();
   const std::uint32_t handle =
       attempts_.AddAttempt({round_->relay->GetTag().epoch,
                             {token_index, 0, route.nodes, std::move(route.backup_paths)},
@@ -194,14 +190,14 @@ void Source::HandleLinksChanged() {
     ScheduleResend(token_index);
   // The links limit a long step, so hedges after false reports would multiply its time and load.
   if (IsLongStep()) return;
-  const std::size_t max_debt = (window_->GetPendingCount() + kExtraHedgeCount) * kTokensPerHedge;
+  const std::size_t pending_count = window_->GetPendingCount();
   const auto is_blocked = [&](const Attempt& attempt) { return IsBlocked(attempt.route); };
   TokenRoute route;
   for (const std::uint32_t token_index : attempts_.ListTokens(is_blocked)) {
-    if (!IsRunning() || context_.hedge_debt >= max_debt) return;
+    if (!IsRunning() || !context_.hedge_budget.CanHedge(pending_count)) return;
     RouteHedge(token_index, route);
     if (route.refused_slots != 0 || IsBlocked(route)) continue;
-    context_.hedge_debt += kTokensPerHedge;
+    context_.hedge_budget.RecordHedge(pending_count);
     HandleRoutedToken(token_index, route);
   }
 }
