@@ -51,9 +51,22 @@ The first link that empties its bucket looks exactly like one that has become sl
 An overdue check counts for the fault, since an overloaded host must still find it. A check keeps only 0.2 s of the slow rate in flight, so a failed one delays tokens by that much.
 A link whose rate has risen is checked again. I had overlooked that: the unit test's recovered link stayed at 3% of its own burst for ever.
 
+## Stalls of overloaded hosts
+
+A receiver that waits for a CPU gives a healthy link a brief, slow backlog, and two of those hid a slow cable ([NW865](bugs/NW865-overloaded-hosts-hide-slow-link.md)). All rows have the check above. The shared networks have 9 and 27 hosts, at a load of 150 to 700.
+
+| Which backlogs of peers excuse a link | The cable at 10% stays drained from the third step | False degradations in 320 steps of shared networks |
+|---|---|---|
+| All | 0 of 3 runs | 0 |
+| Steady ones, of its two hosts | 3 of 3 | 19 |
+| Steady ones, or else those of the whole cluster | 1 of 5 | 21 |
+| **All, but only steady ones of its two hosts once its own is steady for 0.3 s** | 6 of 6 | 0, at a load of up to 270 |
+
+I had expected the check to prevent the false degradations of the second row. It probes another link of the sender, so it presumably misses congestion at the receiver's host.
+
 ## What remains
 
-- **NW865.** On overloaded hosts with data threads, healthy links have backlogs as slow as a cable at 10%, and hide it.
+- **NW865.** On overloaded hosts, short steps need 0.3 s of backlog to find a slow link.
 - Three slow links from or to one host, and a slow path between two hosts, count as a shared network. They need `--link-rate`.
 - A link that recovers is seen by its next probe, after 0.4 to 3.6 s.
 - The cost of reading the counters, and of the floods on hundreds of hosts, was not measured.

@@ -112,8 +112,11 @@ void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters)
 }
 
 void Node::HandleUnlimitedLinkEstimate(Port port, float fraction,
-                                       std::optional<double> backlog_rate) {
-  if (parts_->monitor.RecordUnlimitedLinkEstimate(port, fraction, backlog_rate, parts_->now))
+                                       std::optional<double> backlog_rate, bool is_backlog_steady) {
+  const bool has_become_steady =
+      backlog_rate && is_backlog_steady && parts_->monitor.RecordSteadyBacklog(port, parts_->now);
+  if (parts_->monitor.RecordUnlimitedLinkEstimate(port, fraction, backlog_rate, parts_->now) ||
+      has_become_steady)
     poll_time_ = control_deadline_ = parts_->now;
 }
 

@@ -153,7 +153,8 @@ class Node final : public LinkEndpoint {
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters) override;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const override;
   // As in LinkMonitor::RecordUnlimitedLinkEstimate.
-  void HandleUnlimitedLinkEstimate(Port port, float fraction, std::optional<double> backlog_rate);
+  void HandleUnlimitedLinkEstimate(Port port, float fraction, std::optional<double> backlog_rate,
+                                   bool is_backlog_steady);
 
   // Any call may add input for the planes.
   [[nodiscard]] std::vector<PlaneInput> TakePlaneInput(int shard_index);

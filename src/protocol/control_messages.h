@@ -69,6 +69,8 @@ struct LinkState {
   std::uint8_t unresponsive_ports = 0;   // Bit p: its LinkProbe is overdue. It only steers traffic.
   std::uint8_t delayed_ports = 0;  // Bit p: its detours or its tunnel cross an unresponsive link.
   std::uint8_t slow_backlog_ports = 0;  // Bit p: it has a backlog that drains, but slowly.
+  std::uint8_t steady_backlog_ports =
+      0;  // Bit p: its `backlog_rates` is not that of isolated stalls.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   float forwarding_capacity = 1;  // The fraction that the machine's CPU time allows on each link.
@@ -87,9 +89,9 @@ struct LinkState {
                  has_busy_worker, has_awaited_worker, has_unresponsive_worker, has_failing_experts,
                  has_full_disk, has_stalled_disk, silent_ports, exited_ports, suspected_ports,
                  held_down_ports, probation_ports, unresponsive_ports, slow_backlog_ports,
-                 capacities, forwarding_capacity, compute_load, loss_epochs, host, fenced_hosts,
-                 has_probation_worker, has_abandoned_load, failing_experts, delayed_ports,
-                 backlog_rates)
+                 steady_backlog_ports, capacities, forwarding_capacity, compute_load, loss_epochs,
+                 host, fenced_hosts, has_probation_worker, has_abandoned_load, failing_experts,
+                 delayed_ports, backlog_rates)
   bool operator==(const LinkState&) const = default;
   [[nodiscard]] float GetUsableCapacity(Port port) const {
     return std::min(capacities[port], forwarding_capacity);

@@ -27,6 +27,7 @@ LinkState SelectLinkFields(LinkState state) {
   state.unresponsive_ports = state.delayed_ports = state.slow_backlog_ports = 0;
   state.compute_load = {};
   state.loss_epochs.clear();
+  state.steady_backlog_ports = 0;
   state.backlog_rates.clear();
   return state;
 }

@@ -76,6 +76,9 @@ class LinkStateDatabase {
   [[nodiscard]] bool HasSlowBacklog(LinkId link) const {
     return ((GetDetails(GetSender(link)).slow_backlog_ports >> GetPort(link)) & 1U) != 0;
   }
+  [[nodiscard]] bool HasSteadyBacklog(LinkId link) const {
+    return ((GetDetails(GetSender(link)).steady_backlog_ports >> GetPort(link)) & 1U) != 0;
+  }
   // Returns the live links of `record` that are in LinkState::delayed_ports, ascending.
   [[nodiscard]] std::vector<LinkId> ListDelayedLinks(const EpochRecord& record) const;
   // Returns 0 if `link` has reported none.

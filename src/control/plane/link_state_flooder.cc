@@ -112,6 +112,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, std::uint8_t exited_
     if (monitor_.TakeStall(port)) damper_.RecordStall(port, now_);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
     if (monitor_.HasSlowBacklog(port, now_)) local.slow_backlog_ports |= 1U << port;
+    if (monitor_.HasSteadyBacklog(port, now_)) local.steady_backlog_ports |= 1U << port;
   }
   local.unresponsive_ports |= local.suspected_ports;  // Whatever the budget of reports.
   damper_.UpdateState(local, now_);
@@ -160,8 +161,8 @@ void LinkStateFlooder::Flood() {
       FindCongestedPorts(state_.config, state_.link_states, state_.record, state_.machine);
   for (Port port = 0; port < kPortCount; ++port) {
     monitor_.SetCongested(port, congested_ports[port]);
-    monitor_.SetPeerRate(port, FindPeerRate(state_.config, state_.link_states, state_.record,
-                                            MakeLinkId(state_.machine, port)));
+    monitor_.SetPeerRates(port, FindPeerRates(state_.config, state_.link_states, state_.record,
+                                              MakeLinkId(state_.machine, port)));
     if (monitor_.GetSession(port) == 0 || ports_without_digest_[port]) continue;
     const Endpoint neighbor = state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port));
     monitor_.SetInboundCapacity(

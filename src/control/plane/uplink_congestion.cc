@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "dataplane/transport/link_monitor.h"
-
 namespace hulmesh {
 namespace {
 
@@ -46,6 +44,38 @@ class PeerGroup {
   std::vector<double> rates_;
 };
 
+std::optional<double> FindSharedRate(const ClusterConfig& config,
+                                     const LinkStateDatabase& link_states,
+                                     const EpochRecord& record, LinkId link,
+                                     bool needs_steady_backlog) {
+  const std::vector<std::uint16_t>& hosts = config.host_indexes;
+  const Topology& topology = config.topology;
+  const int sender_host = hosts[GetSender(link)];
+  const int receiver_host = hosts[topology.GetEndpoint(link).machine];
+  PeerGroup outbound_peers;
+  PeerGroup inbound_peers;
+  for (MachineId machine = 0; machine < hosts.size(); ++machine) {
+    if (hosts[machine] != sender_host && hosts[machine] != receiver_host) continue;
+    for (Port port = 0; port < kPortCount; ++port) {
+      const LinkId outbound_link = MakeLinkId(machine, port);
+      if (!record.IsLive(outbound_link) ||
+          hosts[topology.GetEndpoint(outbound_link).machine] == hosts[machine]) {
+        continue;
+      }
+      const bool is_at_sender = hosts[machine] == sender_host;
+      const LinkId peer = is_at_sender ? outbound_link : topology.GetReverseLink(outbound_link);
+      if (peer == link) continue;
+      const bool is_counted = !needs_steady_backlog || link_states.HasSteadyBacklog(peer);
+      (is_at_sender ? outbound_peers : inbound_peers)
+          .AddLink(is_counted ? link_states.GetBacklogRate(peer) : 0);
+    }
+  }
+  const std::optional<double> outbound_rate = outbound_peers.SelectRate();
+  const std::optional<double> inbound_rate = inbound_peers.SelectRate();
+  if (outbound_rate && inbound_rate) return std::min(outbound_rate, inbound_rate);
+  return outbound_rate ? outbound_rate : inbound_rate;
+}
+
 }  // namespace
 
 std::bitset<kPortCount> FindCongestedPorts(const ClusterConfig& config,
@@ -83,36 +113,14 @@ std::bitset<kPortCount> FindCongestedPorts(const ClusterConfig& config,
   return ports;
 }
 
-std::optional<double> FindPeerRate(const ClusterConfig& config,
-                                   const LinkStateDatabase& link_states, const EpochRecord& record,
-                                   LinkId link) {
-  const std::vector<std::uint16_t>& hosts = config.host_indexes;
-  if (hosts.empty() || record.epoch == 0 || link_states.GetBacklogRate(link) == 0)
-    return std::nullopt;
-  const Topology& topology = config.topology;
-  const int sender_host = hosts[GetSender(link)];
-  const int receiver_host = hosts[topology.GetEndpoint(link).machine];
-  PeerGroup outbound_peers;
-  PeerGroup inbound_peers;
-  for (MachineId machine = 0; machine < hosts.size(); ++machine) {
-    if (hosts[machine] != sender_host && hosts[machine] != receiver_host) continue;
-    for (Port port = 0; port < kPortCount; ++port) {
-      const LinkId outbound_link = MakeLinkId(machine, port);
-      if (!record.IsLive(outbound_link) ||
-          hosts[topology.GetEndpoint(outbound_link).machine] == hosts[machine]) {
-        continue;
-      }
-      const bool is_at_sender = hosts[machine] == sender_host;
-      const LinkId peer = is_at_sender ? outbound_link : topology.GetReverseLink(outbound_link);
-      if (peer != link)
-        (is_at_sender ? outbound_peers : inbound_peers).AddLink(link_states.GetBacklogRate(peer));
-    }
-  }
-  const std::optional<double> outbound_rate = outbound_peers.SelectRate();
-  const std::optional<double> inbound_rate = inbound_peers.SelectRate();
-  if (outbound_rate && inbound_rate) return std::min(outbound_rate, inbound_rate);
-  if (outbound_rate || inbound_rate) return outbound_rate ? outbound_rate : inbound_rate;
-  return FindClusterRate(topology, link_states, link);
+PeerRates FindPeerRates(const ClusterConfig& config, const LinkStateDatabase& link_states,
+                        const EpochRecord& record, LinkId link) {
+  if (config.host_indexes.empty() || record.epoch == 0 || link_states.GetBacklogRate(link) == 0)
+    return {};
+  const std::optional<double> rate =
+      FindSharedRate(config, link_states, record, link, /*needs_steady_backlog=*/false);
+  return {rate ? rate : FindClusterRate(config.topology, link_states, link),
+          FindSharedRate(config, link_states, record, link, /*needs_steady_backlog=*/true)};
 }
 
 }  // namespace hulmesh

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "control/membership/link_state_database.h"
+#include "dataplane/transport/link_monitor.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -21,9 +22,9 @@ namespace hulmesh {
 // that may share its network have backlogs too: those of `record` that leave its sender's host, and
 // those that enter its receiver's. Each group counts with its second lowest rate, so that one other
 // slow cable hides nothing, or with its lowest if it has at most two links. Without such a rate,
-// those of the whole cluster count.
-[[nodiscard]] std::optional<double> FindPeerRate(const ClusterConfig& config,
-                                                 const LinkStateDatabase& link_states,
-                                                 const EpochRecord& record, LinkId link);
+// those of the whole cluster count for PeerRates::any.
+[[nodiscard]] PeerRates FindPeerRates(const ClusterConfig& config,
+                                      const LinkStateDatabase& link_states,
+                                      const EpochRecord& record, LinkId link);
 
 }  // namespace hulmesh

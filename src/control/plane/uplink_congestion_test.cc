@@ -22,7 +22,7 @@ class PeerRateTest : public testing::Test, public TestCluster {
     RunFor(300ms);
   }
   [[nodiscard]] std::optional<double> GetPeerRate() const {
-    return machines[0]->monitor.GetPeerRate(0);
+    return machines[0]->monitor.GetPeerRates(0).any;
   }
 };
 
@@ -33,6 +33,17 @@ TEST_F(PeerRateTest, OneOtherSlowLinkAtEachEndIsNoReference) {
   EXPECT_EQ(GetPeerRate(), std::nullopt);
   RecordBacklog(0, 2, 9e6);
   EXPECT_EQ(GetPeerRate(), 9e6);
+}
+
+TEST_F(PeerRateTest, IsolatedStallsGiveNoSteadyRate) {
+  const LinkMonitor& monitor = machines[0]->monitor;
+  RecordBacklog(2, 1, 1e6);
+  RecordBacklog(4, 3, 2e6);
+  EXPECT_EQ(monitor.GetPeerRates(0).steady, std::nullopt);
+  EXPECT_TRUE(machines[2]->monitor.RecordSteadyBacklog(1, now));
+  EXPECT_TRUE(machines[4]->monitor.RecordSteadyBacklog(3, now));
+  RunFor(300ms);
+  EXPECT_EQ(monitor.GetPeerRates(0).steady, 2e6);
 }
 
 TEST_F(PeerRateTest, BacklogsOfThreeLinksElsewhereAreAReference) {

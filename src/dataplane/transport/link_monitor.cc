@@ -119,6 +119,10 @@ bool LinkMonitor::RecordUnlimitedLinkEstimate(Port port, float fraction,
   return is_new_rate || link.capacity != capacity;
 }
 
+bool LinkMonitor::RecordSteadyBacklog(Port port, Time now) {
+  return now >= std::exchange(links_[port].steady_backlog_end, now + kBacklogRateLifetime);
+}
+
 std::vector<float> LinkMonitor::ListBacklogRates(Time now) const {
   std::vector<float> rates;
   for (Port port = 0; port < kPortCount; ++port) {

@@ -11,6 +11,12 @@
 
 namespace hulmesh {
 
+// The bytes per second that the backlogs of an unlimited link's peers have.
+struct PeerRates {
+  std::optional<double> any;
+  std::optional<double> steady;  // Without isolated stalls.
+};
+
 enum class LinkRole : std::uint8_t {
   kNormal,
   kToRoot,  // It is suspected also within a host. That moves the root's role, and closes no link.
@@ -53,6 +59,8 @@ class LinkMonitor {
   // second of its backlog, if that was just measured. Returns whether the link state changes.
   [[nodiscard]] bool RecordUnlimitedLinkEstimate(Port port, float fraction,
                                                  std::optional<double> backlog_rate, Time now);
+  // That backlog is no isolated stall. Returns whether the link state changes.
+  [[nodiscard]] bool RecordSteadyBacklog(Port port, Time now);
   // One of the link's connections has delivered next to nothing for seconds.
   void RecordStall(Port port) { links_[port].has_stalled = true; }
   // One of them has delivered a part of a backlog, but slowly.
@@ -76,7 +84,7 @@ class LinkMonitor {
   // The neighbor runs on this host, and has had no CPU time for that reply.
   void RecordCpuWait(Port port, Time now) { links_[port].cpu_wait_time = now; }
   // As in FindPeerRate.
-  void SetPeerRate(Port port, std::optional<double> rate) { links_[port].peer_rate = rate; }
+  void SetPeerRates(Port port, const PeerRates& rates) { links_[port].peer_rates = rates; }
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
@@ -90,8 +98,9 @@ class LinkMonitor {
   [[nodiscard]] bool IsCongested(Port port) const { return links_[port].is_congested; }
   // As in LinkState::backlog_rates.
   [[nodiscard]] std::vector<float> ListBacklogRates(Time now) const;
-  [[nodiscard]] std::optional<double> GetPeerRate(Port port) const {
-    return links_[port].peer_rate;
+  [[nodiscard]] const PeerRates& GetPeerRates(Port port) const { return links_[port].peer_rates; }
+  [[nodiscard]] bool HasSteadyBacklog(Port port, Time now) const {
+    return now < links_[port].steady_backlog_end;
   }
   // Returns exactly 1 unless this machine is slow. It is no part of GetCapacity.
   [[nodiscard]] float GetForwardingCapacity() const { return forwarding_capacity_; }
@@ -163,7 +172,8 @@ class LinkMonitor {
     float backlog_rate = 0;
     Time backlog_rate_time{};
     Time backlog_rate_end{};
-    std::optional<double> peer_rate;
+    Time steady_backlog_end{};
+    PeerRates peer_rates;
   };
 
   [[nodiscard]] static Duration GetLateness(const Link& link);

@@ -16,6 +16,9 @@ constexpr double kRateTolerance = 1.5;
 // So many slow links, or all of at least two, show the network's rate and no faults.
 constexpr std::size_t kMinCommonLinkCount = 3;
 constexpr Duration kCommonRateLifetime = 30s;
+// A shared network that keeps one link's backlog steady for this long does so for others too. Their
+// isolated stalls then explain nothing.
+constexpr Duration kMinLastingBacklogTime = 300ms;
 
 }  // namespace
 
@@ -38,8 +41,12 @@ void LinkComparator::CompareLinks(const Links& links, Time now) {
 
 // Links that share a network slow each other down, so the rates of their backlogs come first.
 void LinkComparator::SetReferenceRates(const Links& links, Time now) {
-  for (const auto& [estimator, peer_rate] : links) {
+  for (const auto& [estimator, peer_rates] : links) {
     if (estimator == nullptr) continue;
+    const std::optional<double> peer_rate =
+        estimator->GetSteadyTime() >= kMinLastingBacklogTime || estimator->GetFraction() < 1
+            ? peer_rates.steady
+            : peer_rates.any;
     peak_rate_ = std::max(peak_rate_, estimator->GetPeakRate());
     estimator->SetReferenceRate(std::min({peak_rate_, peer_rate.value_or(peak_rate_),
                                           now < common_rate_end_ ? common_rate_ : peak_rate_}));

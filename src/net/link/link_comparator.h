@@ -4,6 +4,7 @@
 #include <bitset>
 #include <optional>
 
+#include "dataplane/transport/link_monitor.h"
 #include "net/link/rate_estimator.h"
 
 namespace hulmesh {
@@ -17,7 +18,7 @@ class LinkComparator {
  public:
   struct Link {
     RateEstimator* estimator = nullptr;  // nullptr for a link within the host.
-    std::optional<double> peer_rate;     // As from FindPeerRate.
+    PeerRates peer_rates;
   };
   using Links = std::array<Link, kPortCount>;
 

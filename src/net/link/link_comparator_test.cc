@@ -52,7 +52,7 @@ class LinkComparatorTest : public testing::Test {
     LinkComparator::Links links;
     for (std::size_t port = 0; port < links_.size(); ++port) {
       links_[port].RunRound(now_);
-      links[port] = {&links_[port].estimator, peer_rate_};
+      links[port] = {&links_[port].estimator, peer_rates_};
     }
     comparator_.CompareLinks(links, now_);
     for (Port port = 0; port < kPortCount; ++port) {
@@ -77,7 +77,7 @@ class LinkComparatorTest : public testing::Test {
   }
 
   std::vector<TestLink> links_{4};
-  std::optional<double> peer_rate_;
+  PeerRates peer_rates_;
   LinkComparator comparator_;
   std::bitset<kPortCount> were_degraded_;
   Time now_ = 100s;
@@ -133,12 +133,25 @@ TEST_F(LinkComparatorTest, SlowLinkBehindATokenBucketStaysDegradedUntilItRecover
   EXPECT_FALSE(comparator_.IsDegraded(0));
 }
 
-// An expected failure: NW865. The hosts' lack of CPU time has slowed brief backlogs of the peers.
-TEST_F(LinkComparatorTest, SlowLinkIsFoundAlthoughItsPeersReportSlowBacklogs) {
+TEST_F(LinkComparatorTest, OnlySteadyBacklogsOfPeersExcuseALastingOne) {
   SlowFirstLink();
-  peer_rate_ = 2 * links_[0].rate;
-  for (int step = 0; step < 10; ++step) RunStep({0, 1, 2, 3}, 200'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comparator_.IsDegraded(0)), "");
+  peer_rates_.any = peer_rates_.steady = 2 * links_[0].rate;
+  RunStep({0}, 500'000);
+  EXPECT_FALSE(comparator_.IsDegraded(0));
+  peer_rates_.steady.reset();
+  RunFor(3s);
+  RunStep({0}, 50'000);
+  EXPECT_FALSE(comparator_.IsDegraded(0));
+  RunStep({0}, 150'000);
+  for (const Time end = now_ + 30s; now_ < end; RunRound()) ASSERT_TRUE(comparator_.IsDegraded(0));
+}
+
+// An expected failure: NW865.
+TEST_F(LinkComparatorTest, FindsSlowLinkWithinTwoShortStepsBesideStallsOfItsPeers) {
+  SlowFirstLink();
+  peer_rates_.any = 2 * links_[0].rate;
+  for (int step = 0; step < 2; ++step) RunStep({0, 1, 2, 3}, 20'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comparator_.IsDegraded(0)), "IsDegraded");
 }
 
 }  // namespace

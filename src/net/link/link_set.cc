@@ -164,7 +164,7 @@ std::size_t LinkSet::Transmit(const PollSet& poll_set) {
 void LinkSet::CompareUnlimitedLinks() {
   LinkComparator::Links links;
   for (Port port = 0; port < kPortCount; ++port)
-    links[port] = {links_[port].GetRateEstimator(), node_.GetLinkMonitor().GetPeerRate(port)};
+    links[port] = {links_[port].GetRateEstimator(), node_.GetLinkMonitor().GetPeerRates(port)};
   if (std::ranges::none_of(links, &LinkComparator::Link::estimator)) return;
   comparator_.CompareLinks(links, ReadClock());
   for (Port port = 0; port < kPortCount; ++port) {
@@ -172,7 +172,8 @@ void LinkSet::CompareUnlimitedLinks() {
     if (estimator == nullptr) continue;
     const double fraction = comparator_.IsDegraded(port) ? estimator->GetFraction() : 1;
     node_.HandleUnlimitedLinkEstimate(port, static_cast<float>(fraction),
-                                      estimator->TakeBacklogRate());
+                                      estimator->TakeBacklogRate(),
+                                      estimator->GetSteadyTime() > Duration{});
   }
 }
 

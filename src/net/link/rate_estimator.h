@@ -52,6 +52,7 @@ class RateEstimator {
   [[nodiscard]] double GetPeakRate() const { return peak_meter_.GetRate(); }
   // As in BacklogMeter::TakeMeanRate.
   [[nodiscard]] std::optional<double> TakeBacklogRate() { return backlog_meter_.TakeMeanRate(); }
+  [[nodiscard]] Duration GetSteadyTime() const { return backlog_meter_.GetSteadyTime(); }
   // True while a backlog has lately drained at under kMaxSlowCapacity. That ends before a probe.
   [[nodiscard]] bool IsCongested(Time now) const;
   // Returns the bytes of a probe, once, when one is due.

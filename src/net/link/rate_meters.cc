@@ -1,5 +1,6 @@
 #include "net/link/rate_meters.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace hulmesh {
@@ -16,6 +17,8 @@ constexpr int kMinSlowSampleCount = 3;
 constexpr Duration kMinSlowTime = 100ms;
 // They must also have this share of the link's bytes, which occasional stalls of a fast one lack.
 constexpr double kMinSlowByteShare = 0.4;
+// Backlogs are steady while each three samples in a row have this share.
+constexpr double kMinSteadyByteShare = kMinSlowByteShare / 2;
 // Late acknowledgements make single samples differ tenfold.
 constexpr Duration kMaxMeanDuration = 500ms;
 // A window's bytes are at least this many times those that were in flight at its start.
@@ -82,8 +85,10 @@ std::optional<BacklogMeter::Finding> BacklogMeter::RecordObservation(
   if (sample->start.time > std::exchange(sample_end_time_, observation.time) + kMaxSampleAge) {
     slow_samples_ = {};
     mean_duration_ = {};
+    recent_samples_ = {};
   }
   UpdateMean(*sample);
+  UpdateSteadyTime(*sample, observation);
   slow_sample_count_ = slow_samples_.duration == Duration{} ? 1 : slow_sample_count_ + 1;
   slow_samples_.Add(*sample);
   const double rate = slow_samples_.GetRate();
@@ -112,6 +117,17 @@ void BacklogMeter::UpdateMean(const Sample& sample) {
                 ConvertToSeconds(duration);
   mean_duration_ = std::min(duration, kMaxMeanDuration);
   has_new_mean_ = true;
+}
+
+void BacklogMeter::UpdateSteadyTime(const Sample& sample, const TcpObservation& observation) {
+  std::shift_left(recent_samples_.begin(), recent_samples_.end(), 1);
+  recent_samples_.back() = sample;
+  Sample sum;
+  for (const Sample& recent : recent_samples_) sum.Add(recent);
+  const bool is_steady =
+      recent_samples_.front().duration > Duration{} &&
+      sum.delivered_bytes >= kMinSteadyByteShare * observation.GetWireBytesSince(sum.start);
+  steady_time_ = is_steady ? steady_time_ + sample.duration : Duration{};
 }
 
 std::optional<double> BacklogMeter::TakeMeanRate() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "net/link/tcp_observation.h"
@@ -21,6 +22,9 @@ class BacklogMeter {
                                                          double max_slow_rate);
   // Returns the mean rate of the recent backlogs, if a sample has ended since the previous call.
   [[nodiscard]] std::optional<double> TakeMeanRate();
+  // Returns the duration of the latest samples, as far back as they have had a large share of the
+  // link's bytes. It is 0 for isolated stalls, as on hosts that lack CPU time.
+  [[nodiscard]] Duration GetSteadyTime() const { return steady_time_; }
 
  private:
   struct Sample {
@@ -37,6 +41,7 @@ class BacklogMeter {
 
   [[nodiscard]] std::optional<Sample> TakeSample(const TcpObservation& observation);
   void UpdateMean(const Sample& sample);
+  void UpdateSteadyTime(const Sample& sample, const TcpObservation& observation);
 
   TcpObservation previous_;
   Time backlog_start_time_{};
@@ -47,6 +52,8 @@ class BacklogMeter {
   Time sample_end_time_{};  // Of the latest one.
   Sample slow_samples_;     // The sum of the latest ones, while that is slow.
   int slow_sample_count_ = 0;
+  std::array<Sample, 3> recent_samples_;  // Oldest first.
+  Duration steady_time_{};
   double mean_rate_ = 0;
   Duration mean_duration_{};
   bool has_new_mean_ = false;
