@@ -26,4 +26,4 @@ Steps wait for a machine that alone lacks CPU time, instead of hedging around it
 
 ## Test
 
-`LinkProberTest.NeighborThatWaitsForACpuIsNotReported`. The reading of `/proc` has no test.
+`LinkProberTest.NeighborThatWaitsForACpuIsNotReported`. The reading of `/proc` has no test. `OverloadTest.BriefStallOfAHostAddsFewRecordsToItsStep` is an expected failure: in the simulator, a stall of 60 ms gave a step 6.2 records a token instead of at most 4.1.

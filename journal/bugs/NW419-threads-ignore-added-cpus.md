@@ -24,4 +24,4 @@ Two more system calls for each move, of which a thread makes at most 50 a second
 
 ## Test
 
-`MoveToCpuTest`, which needs a writable cpuset of cgroup v1. The new choice of home CPUs has no test.
+`MoveToCpuTest`, which needs a writable cpuset of cgroup v1. Only `--runxfail` runs the case on real processes, in `tests/network/test_growing_cpuset.py`. The new choice of home CPUs has no test.

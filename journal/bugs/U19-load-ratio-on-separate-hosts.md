@@ -26,4 +26,4 @@ In the run of cd30542c, the busiest link belonged to the hot machine 248 in 13 o
 ## Open
 
 Nothing was changed, since the hosts were no longer available to test a change. The candidates are to end the report below a higher share than 15%, and to give a slow neighbor of a hot machine the share of traffic that its reported rate allows.
-`hulmesh status` names such machines. There is no test: it needs hosts whose CPUs are withheld at random.
+`hulmesh status` names such machines. `StallMonitorTest.ReportEndsOnceTheStallsAreTooShortForANewOne` is an expected failure. A higher share alone would also end the report of a machine under a quota, whose stalls fall once its traffic has drained.

@@ -149,6 +149,7 @@ TEST_F(LinkComparatorTest, OnlySteadyBacklogsOfPeersExcuseALastingOne) {
 // An expected failure: NW865.
 TEST_F(LinkComparatorTest, FindsSlowLinkWithinTwoShortStepsBesideStallsOfItsPeers) {
   SlowFirstLink();
+  RunFor(3s);
   peer_rates_.any = 2 * links_[0].rate;
   for (int step = 0; step < 2; ++step) RunStep({0, 1, 2, 3}, 20'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(comparator_.IsDegraded(0)), "IsDegraded");

@@ -1,5 +1,6 @@
 #include "net/link/stall_monitor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace hulmesh {
@@ -42,6 +43,14 @@ TEST_F(StallMonitorTest, PersistentStallsLimitTheRateUntilTheyEnd) {
   EXPECT_EQ(RunWindows(100, 0.2), fraction);
   EXPECT_EQ(RunWindows(20, 0), fraction);
   EXPECT_EQ(RunWindows(30, 0), 1);
+}
+
+// An expected failure: U19. A machine that was never reported carries its share with such stalls.
+TEST_F(StallMonitorTest, ReportEndsOnceTheStallsAreTooShortForANewOne) {
+  ASSERT_EQ(RunWindows(100, 0.25), 1);
+  ASSERT_LT(RunWindows(3, 0.8), 1);
+  load_ = 0.01;  // Routes avoid the machine.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RunWindows(300, 0.25), 1), "RunWindows");
 }
 
 TEST_F(StallMonitorTest, IgnoresStallsWhileOnlyHeartbeatsAreSent) {

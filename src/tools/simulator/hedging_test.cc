@@ -1,5 +1,6 @@
 // Silent faults beside a job whose experts have replicas. The times are virtual.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "dataplane/transport/path_tree.h"
@@ -404,6 +405,39 @@ TEST_F(OverloadTest, HedgesAddFewRecordsAndCauseNoEpoch) {
   const double healthy_count = RunWithStalls(1s, {});
   EXPECT_LT(RunWithStalls(10s, 60ms), 1.05 * healthy_count);
   EXPECT_EQ(run_->checker.history.GetEpochs().size(), epoch_count);
+}
+
+// An expected failure: NW151-r. As between hosts, no machine sees that another waits for a CPU.
+TEST_F(OverloadTest, BriefStallOfAHostAddsFewRecordsToItsStep) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.max_token_count = 16;
+  setup.config.link_bytes_per_second = 1e9 / 8;
+  StartRun(std::move(setup));
+  const RunHistory& history = run_->checker.history;
+  // Returns the dispatch records of a token in the next step.
+  const auto measure_step = [&](Duration stall_time) {
+    const std::size_t step_count = history.GetSteps().size();
+    const std::uint64_t record_count = CountLinkBytes().dispatch_record_count;
+    token_count_ = 0;
+    if (stall_time > Duration{}) {
+      run_->cluster.SetPaused(kTarget, true);
+      scheduler_.ScheduleAfter(stall_time, [this] { run_->cluster.SetPaused(kTarget, false); });
+    }
+    EXPECT_TRUE(scheduler_.RunUntil([&] { return history.GetSteps().size() > step_count; }, 1s));
+    return static_cast<double>(CountLinkBytes().dispatch_record_count - record_count) /
+           static_cast<double>(token_count_);
+  };
+  std::ignore = measure_step({});
+  double max_healthy_count = 0;
+  for (int step = 0; step < 20; ++step)
+    max_healthy_count = std::max(max_healthy_count, measure_step({}));
+  double max_count = 0;
+  for (int stall = 0; stall < 4; ++stall) {
+    max_count = std::max(max_count, measure_step(60ms));
+    RunFor(100ms);
+    std::ignore = measure_step({});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_count, 1.2 * max_healthy_count), "max_healthy_count");
 }
 
 TEST_F(OverloadTest, LongLinksCauseNoHedgeAndNoEpoch) {
