@@ -58,7 +58,7 @@ The worker's own node refuses the switch to a placement that would leave an expe
 
 ## Probes
 
-Failed calls cannot tell a broken replica from invalid rows or an outage, and each rule that tried brought a bug. So the worker makes a call that can: the same expert and row count, with a row that has succeeded.
+Failed calls cannot tell a broken replica from invalid rows or an outage, and each rule that tried brought a bug. So the worker makes a call that can: the same experts and row counts, with a row that has succeeded.
 A replica is failing exactly if its latest probe raised and no call has succeeded since. The client keeps this state, and sends all of it on each connection.
 
 | Option | Verdict |
@@ -80,6 +80,7 @@ The first tests sent tokens from one rank, and never saw the fault: the router u
 - One more client message after a cancellation, and four more bytes in a link state.
 - A replica that has had no token counts as serving, also on a worker with failing ones. With six workers, one of which failed a whole layer, searches gave it further experts of that layer, each with refusals until its repair.
   A new failing replica now counts like a crash for the search's backoff. Counting only proven replicas of such a worker was rejected: after invalid rows, `drain` would have no target until all workers restart.
+- A grouped expert function fails all experts of its call, so a working expert that shares its calls with a broken one counts as failing too.
 - An expert that raises for most real rows on only one worker, but not for the probe's row, is not marked. A worker that has never had a successful call probes with a row that has failed.
 - Failing replicas and those of a worker on probation do not count toward `--rebalance-slots`.
 - For two-call jobs the state is per machine: a client without a model counts against every such job that has its rank.

@@ -145,6 +145,29 @@ def test_intermittent_outage_of_a_worker_marks_no_expert():  # PL890
         assert not cluster.get_status()["failing_replicas"]
 
 
+@pytest.mark.parametrize("fault", ["expert", "memory"])
+def test_all_experts_of_a_grouped_call_that_keeps_raising_are_failing(fault):  # PL1063
+    def run_experts(layer, experts, row_counts, rows):
+        if layer == 0 and (0 in list(experts) if fault == "expert" else len(rows) > 1):
+            raise RuntimeError("the device has failed")
+        return rows
+
+    flags = {"experts": 4, "top_k": 4, "layers": 2, "expert_mode": "client", "copies": 1}
+    with (
+        start_small_cluster("1x1x1", **flags) as cluster,
+        cluster.connect(batched_expert_fn=run_experts) as client,
+    ):
+        batches = make_batches(client, 1)
+        batches[0][1][:] = range(4)
+
+        def list_failing_experts():
+            for layer in (0, 1):
+                client.exchange(batches, layer=layer, allow_refused=True)
+            return [replica["expert"] for replica in cluster.get_status()["failing_replicas"]]
+
+        wait_until(lambda: list_failing_experts() == [0, 1, 2, 3])
+
+
 def test_invalid_rows_of_a_client_mark_no_replica():  # PL881
     row_counts = []
 

@@ -1,7 +1,7 @@
 #include "client/library/expert_prober.h"
 
 #include <algorithm>
-#include <array>
+#include <numeric>
 
 namespace hulmesh::internal {
 
@@ -19,8 +19,8 @@ std::optional<bool> ExpertProber::RunProbe(int rank, const FailureTracker::Exper
 
 void ExpertProber::CallExpert(int rank, const FailureTracker::ExpertCall& probe,
                               const ProbeRow& row) const {
-  const auto [layer, expert] = probe.expert;
-  const std::size_t row_count = probe.row_count;
+  const int layer = probe.layer;
+  const std::size_t row_count = std::reduce(probe.row_counts.begin(), probe.row_counts.end());
   const Dtype dtype = ConvertDtype(probe.dtype);
   const int hidden_size = group_.settings.hidden_size;
   const std::shared_ptr<void> storage = group_.memory_pool->Allocate(row_count * row.bytes.size());
@@ -29,12 +29,10 @@ void ExpertProber::CallExpert(int rank, const FailureTracker::ExpertCall& probe,
   std::vector<std::uint16_t> output(row_count * hidden_size);
   if (!grouped_function_) {
     return expert_function_(
-        {rank, layer, expert, row_count, rows, output, storage, dtype, hidden_size});
+        {rank, layer, probe.experts.front(), row_count, rows, output, storage, dtype, hidden_size});
   }
-  const std::array<std::int32_t, 1> experts{expert};
-  const std::array row_counts{static_cast<std::int32_t>(row_count)};
-  grouped_function_({rank, layer, experts, row_counts, row_count, rows, output, storage, dtype,
-                     hidden_size, [&](std::span<const std::uint16_t> own_output) {
+  grouped_function_({rank, layer, probe.experts, probe.row_counts, row_count, rows, output, storage,
+                     dtype, hidden_size, [&](std::span<const std::uint16_t> own_output) {
                        Require(own_output.size() == output.size(), "the output has the wrong size");
                      }});
 }

@@ -21,7 +21,7 @@ class ExpertProber {
         grouped_function_(grouped_function),
         calls_(calls) {}
 
-  // Calls the expert with copies of `row`. Returns whether that has failed, or std::nullopt if the
+  // Makes the call with copies of `row`. Returns whether that has failed, or std::nullopt if the
   // worker has no model at present, or `row` is empty.
   [[nodiscard]] std::optional<bool> RunProbe(int rank, const FailureTracker::ExpertCall& probe,
                                              const ProbeRow& row) const;

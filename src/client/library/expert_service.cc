@@ -189,10 +189,17 @@ void ExpertService::RecordFailures(std::size_t rank_index, Workspace& workspace)
   if (rank.failures.IsEmpty() && std::ranges::count(workspace.slot_outputs, nullptr) == 0) return;
   std::vector<FailureTracker::ExpertCall> calls;
   for (const std::uint32_t index : workspace.slot_indexes) {
-    const LayerExpert expert{slots[index].layer, slots[index].expert};
-    if (calls.empty() || calls.back().expert != expert)
-      calls.push_back({expert, 0, slots[index].dtype, workspace.slot_outputs[index] == nullptr});
-    ++calls.back().row_count;
+    const ExpertRequests::Slot& slot = slots[index];
+    if (calls.empty() || calls.back().layer != slot.layer || calls.back().dtype != slot.dtype ||
+        (!grouped_function_ && calls.back().experts.back() != slot.expert)) {
+      calls.push_back({slot.layer, slot.dtype, workspace.slot_outputs[index] == nullptr});
+    }
+    FailureTracker::ExpertCall& call = calls.back();
+    if (call.experts.empty() || call.experts.back() != slot.expert) {
+      call.experts.push_back(slot.expert);
+      call.row_counts.push_back(0);
+    }
+    ++call.row_counts.back();
   }
   rank.failures.RecordBatch(calls);
   ReportFailures(rank_index);

@@ -23,38 +23,39 @@ bool FailureTracker::IsHeld(const LayerExpert& expert) const {
 }
 
 void FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
-  std::size_t row_count = 0;
+  std::vector<LayerExpert> repeated_failures;
   for (const ExpertCall& call : calls) {
-    row_count += call.row_count;
     if (!call.has_failed) continue;
-    Failure& failure = failures_[call.expert];
-    failure.call_count = std::min(failure.call_count + 1, kMaxFailureCount);
-    failure.latest_call = call;
+    const auto shared_call = std::make_shared<const ExpertCall>(call);
+    for (std::size_t index = 0; index < call.experts.size(); ++index) {
+      Failure& failure = failures_[call.GetExpert(index)];
+      failure.call_count = std::min(failure.call_count + 1, kMaxFailureCount);
+      failure.latest_call = shared_call;
+      if (failure.call_count == kMaxFailureCount && !failure.is_marked)
+        repeated_failures.push_back(call.GetExpert(index));
+    }
   }
   for (const ExpertCall& call : calls) {
     if (!call.has_failed) RecordSuccess(call);
   }
-  if (std::ranges::all_of(calls, &ExpertCall::has_failed)) {
+  if (std::ranges::all_of(calls, &ExpertCall::has_failed))
     failed_batch_count_ = std::min(failed_batch_count_ + 1, kMaxFailureCount);
-    failed_batch_row_count_ = row_count;
-  }
   if (failed_batch_count_ == kMaxFailureCount) {
     is_report_due_ = true;  // Each report ends a probation.
     return CancelProbes();
   }
   if (is_load_waiting_) return;  // Invalid rows would otherwise add probes for ever.
-  for (const ExpertCall& call : calls) {
-    const auto entry = failures_.find(call.expert);
-    if (entry != failures_.end() && entry->second.call_count == kMaxFailureCount &&
-        !entry->second.is_marked) {
-      AddProbe(entry->first, entry->second);
-    }
+  for (const LayerExpert& expert : repeated_failures) {
+    if (const auto entry = failures_.find(expert); entry != failures_.end())
+      AddProbe(expert, entry->second);
   }
 }
 
 void FailureTracker::RecordSuccess(const ExpertCall& call) {
   working_call_ = call;
-  if (auto entry = failures_.extract(call.expert)) SetMark(entry.mapped(), false);
+  for (std::size_t index = 0; index < call.experts.size(); ++index) {
+    if (auto entry = failures_.extract(call.GetExpert(index))) SetMark(entry.mapped(), false);
+  }
   if (std::exchange(failed_batch_count_, 0) == kMaxFailureCount) EndOutage();
 }
 
@@ -109,10 +110,29 @@ void FailureTracker::CancelProbes() {
   is_recovering_ = needs_control_probe_ = is_load_waiting_ = false;
 }
 
+std::optional<FailureTracker::ExpertCall> FailureTracker::RestrictCall(
+    const ExpertCall& call) const {
+  ExpertCall restricted{call.layer, call.dtype};
+  std::int32_t other_row_count = 0;
+  for (std::size_t index = 0; index < call.experts.size(); ++index) {
+    if (IsHeld(call.GetExpert(index))) {
+      restricted.experts.push_back(call.experts[index]);
+      restricted.row_counts.push_back(call.row_counts[index]);
+    } else {
+      other_row_count += call.row_counts[index];
+    }
+  }
+  if (restricted.experts.empty()) return std::nullopt;
+  restricted.row_counts.front() += other_row_count;
+  return restricted;
+}
+
 std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
-  is_control_probe_running_ =
-      std::exchange(needs_control_probe_, false) && working_call_ && IsHeld(working_call_->expert);
-  if (is_control_probe_running_) return working_call_;
+  std::optional<ExpertCall> control_probe;
+  if (std::exchange(needs_control_probe_, false) && working_call_)
+    control_probe = RestrictCall(*working_call_);
+  is_control_probe_running_ = control_probe.has_value();
+  if (control_probe) return control_probe;
   while (!probes_.empty()) {
     const LayerExpert expert = probes_.front();
     probes_.pop_front();
@@ -121,10 +141,7 @@ std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
         !IsHeld(expert)) {
       continue;
     }
-    ExpertCall probe = entry->second.latest_call;
-    // A worker that fails for a lack of memory must not recover through a smaller call.
-    if (failed_batch_count_ == kMaxFailureCount) probe.row_count = failed_batch_row_count_;
-    return probe;
+    return RestrictCall(*entry->second.latest_call);
   }
   is_load_waiting_ = false;
   is_report_due_ |= std::exchange(is_recovering_, false);
@@ -139,9 +156,12 @@ void FailureTracker::RecordProbe(const ExpertCall& probe, std::optional<bool> ha
     return CancelProbes();
   }
   if (!*has_failed) return RecordSuccess(probe);
-  const auto entry = failures_.find(probe.expert);
-  if (entry == failures_.end()) return;
-  SetMark(entry->second, true);
+  for (std::size_t index = 0; index < probe.experts.size(); ++index) {
+    const auto entry = failures_.find(probe.GetExpert(index));
+    if (entry == failures_.end()) continue;
+    entry->second.is_probe_due = false;
+    SetMark(entry->second, true);
+  }
   needs_control_probe_ = is_recovering_;
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -10,15 +11,21 @@
 namespace hulmesh::internal {
 
 // Decides whether one rank's worker, or one of its replicas, is failing. A failed call may be due
-// to its input or to an outage of the whole worker, so only a probe marks a replica: a call with a
-// row that another call has accepted.
+// to its input or to an outage of the whole worker, so only a probe marks a replica: the same call
+// with a row that another call has accepted.
 class FailureTracker {
  public:
+  // One call of the expert function. That of a grouped one fails or succeeds for all its experts.
   struct ExpertCall {
-    LayerExpert expert;
-    std::size_t row_count = 0;
+    std::uint16_t layer = 0;
     DispatchDtype dtype = DispatchDtype::kBf16;
     bool has_failed = false;
+    std::vector<std::int32_t> experts;  // Ascending.
+    std::vector<std::int32_t> row_counts;
+
+    [[nodiscard]] LayerExpert GetExpert(std::size_t index) const {
+      return {layer, static_cast<ExpertId>(experts[index])};
+    }
   };
 
   // True if a batch without a failure would change nothing.
@@ -50,13 +57,15 @@ class FailureTracker {
  private:
   struct Failure {
     int call_count = 0;  // Consecutive ones.
-    ExpertCall latest_call;
+    std::shared_ptr<const ExpertCall> latest_call;
     bool is_marked = false;
     bool is_probe_due = false;
   };
 
   [[nodiscard]] bool IsFailing() const;
   [[nodiscard]] bool IsHeld(const LayerExpert& expert) const;
+  // Returns `call` without the experts that are no longer held, but with all its rows.
+  [[nodiscard]] std::optional<ExpertCall> RestrictCall(const ExpertCall& call) const;
   void RecordSuccess(const ExpertCall& call);
   void EndOutage();
   void AddProbe(const LayerExpert& expert, Failure& failure);
@@ -64,7 +73,6 @@ class FailureTracker {
   void CancelProbes();
 
   int failed_batch_count_ = 0;  // Consecutive ones.
-  std::size_t failed_batch_row_count_ = 0;
   // An outage has ended, and the experts that have failed in it await their probes.
   bool is_recovering_ = false;
   // An expert stays after it has moved away, so that its return begins with a probe.

@@ -213,18 +213,25 @@ void Rebalancer::AdvanceWork(Time now) {
 
 bool Rebalancer::AwaitsFailingWorkers(Time now) {
   const MachineSet& failing_hosts = state_.failing_hosts;
-  if (!failing_hosts.IsSubsetOf(polled_failing_hosts_)) {
-    awaited_hosts_ = awaited_hosts_ | (failing_hosts - polled_failing_hosts_);
+  const MachineSet new_hosts = failing_hosts - polled_failing_hosts_;
+  const bool is_outage = !failing_hosts.IsEmpty() && GetServingHosts().IsEmpty();
+  // After an outage of all workers, the wait begins with the first recovery.
+  polled_failing_hosts_ = is_outage ? MachineSet() : failing_hosts;
+  is_repair_overdue_ &= needs_repair_ && !is_outage;
+  if (is_outage || is_repair_overdue_) {
+    awaited_hosts_ = {};
+    return is_outage;
+  }
+  if (awaited_hosts_.IsEmpty()) {
     awaited_end_time_ = now + kOutageSkew;
     awaited_step_count_ = kOutageSkewStepCount;
   }
-  // After an outage of all workers, the wait begins with the first recovery.
-  polled_failing_hosts_ =
-      failing_hosts.IsEmpty() || GetServingHosts().IsEmpty() ? MachineSet() : failing_hosts;
-  if (now >= awaited_end_time_ && awaited_step_count_ == 0) awaited_hosts_ = {};
-  awaited_hosts_ = awaited_hosts_ & failing_hosts;
+  awaited_hosts_ = (awaited_hosts_ | new_hosts) & failing_hosts;
+  if (awaited_hosts_.IsEmpty()) return false;
   if (now < awaited_end_time_) deadline_ = std::min(deadline_, awaited_end_time_);
-  return !awaited_hosts_.IsEmpty();
+  is_repair_overdue_ = now >= awaited_end_time_ && awaited_step_count_ == 0;
+  if (is_repair_overdue_) awaited_hosts_ = {};
+  return !is_repair_overdue_;
 }
 
 void Rebalancer::YieldToOtherRequesters(Time now) {
@@ -276,6 +283,7 @@ void Rebalancer::UpdateCrashBackoffs(Time now) {
       backoff.delay = std::clamp(backoff.delay + 2 * interval, kMinBackoffDelay, kMaxBackoffDelay);
       backoff.end_time = now + backoff.delay;
     }
+    is_repair_overdue_ |= !polled_hosts_.IsSubsetOf(live_hosts_);
     polled_hosts_ = live_hosts_;
   }
   for (auto& [host, backoff] : crash_backoffs_) {
@@ -470,6 +478,7 @@ void Rebalancer::StartRepair(std::optional<BlockedChange> blocked_change) {
     return;
   }
   needs_repair_ = blocked_change.has_value();
+  is_repair_overdue_ = false;
   auto computation = std::make_shared<Computation>();
   computation->blocked_change = std::move(blocked_change);
   std::map<int, std::vector<double>> pick_rates;

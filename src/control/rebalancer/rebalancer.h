@@ -166,10 +166,11 @@ class Rebalancer {
   MachineSet polled_hosts_;     // The value of `live_hosts_` in UpdateCrashBackoffs.
   MachineSet failed_hosts_;     // With a new failing replica since then.
   MachineSet abandoned_loads_;  // As of the latest Poll.
-  MachineSet polled_failing_hosts_;  // These four are for AwaitsFailingWorkers.
+  MachineSet polled_failing_hosts_;  // These five are for AwaitsFailingWorkers.
   MachineSet awaited_hosts_;
   Time awaited_end_time_{};
   int awaited_step_count_ = 0;
+  bool is_repair_overdue_ = false;  // The wait has ended, or a host has died. No other wait begins.
   Time next_overlap_time_{};
   int overdue_load_count_ = 0;  // Preempted in a row. Each doubles the time for the next one.
   Time next_collection_time_{};

@@ -103,6 +103,25 @@ TEST_F(RebalancerTest, OutageThatWorkersNoticeAStepApartMovesNothing) {  // PL89
   }
 }
 
+TEST_F(RebalancerTest, WorkersThatFailInTurnDelayNoOtherRepair) {  // PL1064
+  for (const bool is_dead : {true, false}) {
+    RebalancerDriver driver(config_);
+    ClusterState& state = driver.GetState();
+    const MachineSet lost_hosts(driver.GetPlacement().GetHosts(0, 20));
+    const std::vector<MachineId> other_hosts = (state.view.members - lost_hosts).ToVector();
+    StepTokens tokens{.top_k = kTopK};
+    tokens.expert_ids.resize(kMachineCount);
+    driver.RunStep(tokens);
+    for (int step = 0; step < (is_dead ? 1 : 3); ++step) {
+      state.absent_workers = lost_hosts | MachineSet({{other_hosts[step]}});
+      state.busy_workers = state.failing_hosts =
+          state.absent_workers - (is_dead ? lost_hosts : MachineSet());
+      driver.RunStep(tokens);
+    }
+    EXPECT_TRUE(HasHostIn(driver.GetPlacement().GetHosts(0, 20), state.view.members - lost_hosts));
+  }
+}
+
 TEST_F(RebalancerTest, RepairPreemptsABlockedSearchAtOnceAndABlockedRepairLater) {  // PL81
   for (const bool has_search : {true, false}) {
     RebalancerDriver driver(config_);
