@@ -72,6 +72,7 @@ void ClientCore::Start(TimePoint deadline) {
     }
     return;
   }
+  std::ignore = RestoreEmergencyReserve();
   driver_->Start();
   connections_.Start();
   WaitInterruptibly(deadline, [&](TimePoint end) {
@@ -199,6 +200,8 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
     step->description.min_rank_count = options.min_rank_count;
     RequireWindowSpace();
     step->AssignBatches(group_, batches, options);
+    Require<OutOfMemory>(RestoreEmergencyReserve(),
+                         "a call needs 2 MiB of memory beside its rows, but this process has less");
   } catch (const std::exception& error) {
     RejectStep(error.what(), options);
     throw;
@@ -309,6 +312,7 @@ StepResult ClientCore::TakeResult(const StepPointer& step, bool is_early) {
       session.RecordResultDelivery(*step, is_early);
       Require(is_early || !std::exchange(step->is_result_taken, true),
               "the result of call {} has already been taken", step->id.value().index);
+      const AllocationRetries retries(/*is_enabled=*/false);  // The result grows with the batch.
       result = step->MakeResult(group_);
       if (!step->allow_refused && step->HasRefusals()) refusals = step->DescribeRefusals(group_);
       step->are_refusals_reported = true;

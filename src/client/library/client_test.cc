@@ -829,6 +829,17 @@ TEST_F(ClientTest, LimitsTheBatchesOfARankWhileAnotherRankServesAnotherJob) {
   EXPECT_THAT(row_counts, ElementsAre(1, 1, 1));
 }
 
+TEST_F(ClientTest, RepeatsAFailedAllocationWhileTheCallerChangesTheSession) {
+  Connect();
+  bool has_event = false;
+  const auto handle_event = [&](StepEvent /*event*/) {
+    has_event = true;
+    EXPECT_NO_THROW(std::get_new_handler()());
+  };
+  client_->Submit(MakeBatches(), {.on_event = handle_event}).Cancel();
+  EXPECT_TRUE(has_event);
+}
+
 TEST_F(ClientTest, MergesTheQueuedRequestsOfInterleavedJobs) {
   constexpr int kRequestCount = 200;
   std::size_t max_row_count = 0;

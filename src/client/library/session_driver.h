@@ -8,6 +8,7 @@
 
 #include "base/adaptive_mutex.h"
 #include "base/cache_lines.h"
+#include "client/library/allocation_retries.h"
 #include "client/library/cluster_requests.h"
 #include "client/library/connection_pool.h"
 #include "client/protocol/client_session.h"
@@ -32,6 +33,7 @@ class SessionDriver final : private SessionHost {
   // Calls `function` with the session and the time, and then lets the session act.
   template <typename Function>
   void Update(Function function) {
+    const AllocationRetries retries(/*is_enabled=*/true);
     std::unique_lock<AdaptiveMutex> lock(mutex_);
     function(session_, ReadTime());
     PollAndUnlock(lock);
