@@ -33,7 +33,7 @@ The same argument holds for evaluation. There, Q is only a program that changes 
 
 Such programs must name their batches and changes. An iteration takes two steps without tokens; a label costs nothing.
 With several processes, an optimizer's step reads the experts once more, and so does each pass outside of an iteration, except the later ones of a `generate`. One core reads about 0.9 GB/s, against 3.8 for a step of plain SGD.
-With 36 MiB of experts in each of two processes and 10 tokens, an evaluation pass took 52-55 ms of CPU time instead of 37-41. A training step with AdamW (235-258 against 248-269) and a generation of nine tokens (236-322 against 231-272) were within the noise of a busy host.
+With 36 MiB of experts in each of two processes and 10 tokens, in two runs on a busy host, an evaluation pass took 45-58 ms of CPU time instead of 27-34. A training step with AdamW took 220-234 instead of 199-209, and a generation of nine tokens 212-273 instead of 171-214.
 
 ## Test
 
