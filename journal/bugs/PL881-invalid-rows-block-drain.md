@@ -19,7 +19,7 @@ The worker probes it after the load, and its node rejects the change if that fai
 
 ## Cost
 
-One more call for every three that raise, and one for each failing replica that a placement change would rely on. A worker keeps one row for each rank. A batch without a failure costs nothing more.
+One more call for every three that raise, and one for each failing replica that a placement change would rely on. A worker keeps one row for each rank. Without failures, the client's CPU time for a step and the time of `drain` and `undrain` stayed within the noise of a loaded host, on 4 and 32 machines (two runs each, which differed by up to 1.9 times for one version).
 
 ## Test
 

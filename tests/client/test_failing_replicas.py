@@ -298,3 +298,29 @@ def test_restarted_node_does_not_count_a_blocked_worker():  # PL1026
         assert cluster.get_status()["absent_workers"] == [FAULTY_RANK]
         function.recover()
         wait_for_absent_workers(cluster, [])
+
+
+@pytest.mark.xfail(reason="PL881 is fixed, but this takes a minute", run=False)
+def test_invalid_rows_of_a_client_block_no_later_drain(run_hulmesh):
+    def run_expert(layer, expert, rows):
+        if (rows == 0x7FC0).any():
+            raise ValueError("the input has a NaN")
+        return run_scaling_expert(layer, expert, rows)
+
+    flags = {"top_k": 1, "layers": 1, "expert_mode": "client", "rebalance_slots": 16}
+    options = {"load_fn": lambda *_: None, "drop_fn": lambda *_: None, "expert_slot_count": 32}
+    with (
+        start_small_cluster("2x2x1", data_threads=1, **flags) as cluster,
+        cluster.connect(expert_fn=run_expert, **options),
+        cluster.connect([0]) as client,
+    ):
+        valid_batches, invalid_batches = make_batches(client, 64), make_batches(client, 64)
+        rows, expert_ids, _ = invalid_batches[0]
+        expert_ids[:, 0] = [0] + [1 + index % 15 for index in range(63)]
+        rows[0, 0] = 0x7FC0
+        for batches in [valid_batches] * 20 + [invalid_batches] * 150 + [valid_batches] * 100:
+            client.exchange(batches, allow_refused=True)
+            time.sleep(0.1)
+        for machine in range(4):
+            for command in ("drain", "undrain"):
+                run_hulmesh(command, f"--machines={machine}", "--state-dir", cluster.state_dir)

@@ -1,6 +1,8 @@
 """A command that fails after its first change reverts it, or says how to (OP541, OP805)."""
 
 import contextlib
+import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -127,13 +129,14 @@ def test_drain_whose_loads_all_fail_keeps_the_placement(run_on_machine_3):
         assert list_expert_sets(worker) == expected
 
 
-def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hulmesh):  # OP889
+def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hulmesh, hulmesh_path):
+    # OP889
     is_loading, may_fail = threading.Event(), threading.Event()
 
     def load_experts(rank, experts):
         if rank < 2 and {6, 7} & set(experts[0]):
             is_loading.set()
-            may_fail.wait(10)
+            may_fail.wait(60)
             raise OSError("the checkpoint is unreadable")
 
     # Only machine 2 has a free slot, so the drain of machines 3 and 4 needs two changes.
@@ -143,14 +146,17 @@ def test_failed_drain_refills_no_machine_that_another_drain_has_released(run_hul
     with (
         start_small_cluster("5x1x1", **flags) as cluster,
         cluster.connect(expert_slot_count=3, **options) as worker,
-        ThreadPoolExecutor() as executor,
     ):
         command = ("drain", "--state-dir", cluster.state_dir, "--machines")
-        first_drain = executor.submit(run_hulmesh, *command, "3,4", check=False)
-        wait_until(is_loading.is_set)
-        machine = next(each for each in (3, 4) if not list_expert_sets(worker)[each])
-        is_safe = run_hulmesh(*command, machine, check=False).returncode == 0
-        may_fail.set()
-        first_drain.result()
-        assert not (is_safe and list_expert_sets(worker)[machine])
-        assert not is_safe or machine in cluster.get_status()["drained_machines"]
+        with subprocess.Popen([hulmesh_path, *command, "3,4"]) as first_drain:
+            try:
+                wait_until(is_loading.is_set)
+                first_drain.send_signal(signal.SIGSTOP)
+                may_fail.set()
+                machine = next(each for each in (3, 4) if not list_expert_sets(worker)[each])
+                run_hulmesh(*command, machine)
+            finally:
+                first_drain.send_signal(signal.SIGCONT)
+        assert first_drain.returncode == 1
+        assert not list_expert_sets(worker)[machine]
+        assert machine in cluster.get_status()["drained_machines"]

@@ -44,7 +44,7 @@ void FailureTracker::RecordBatch(std::span<const ExpertCall> calls) {
     is_report_due_ = true;  // Each report ends a probation.
     return CancelProbes();
   }
-  if (is_load_waiting_) return;  // Invalid rows would otherwise add probes for ever.
+  if (is_recovering_) return;  // Invalid rows would otherwise add probes for ever.
   for (const LayerExpert& expert : repeated_failures) {
     if (const auto entry = failures_.find(expert); entry != failures_.end())
       AddProbe(expert, entry->second);
@@ -93,7 +93,9 @@ void FailureTracker::SetExperts(const PlacementRows& experts,
   for (const LayerExpert& expert : probed_experts) {
     const auto entry = failures_.find(expert);
     if (entry == failures_.end() || !IsHeld(expert)) continue;
-    AddProbe(expert, entry->second);
+    entry->second.is_probe_due = true;
+    probes_.push_front(expert);
+    ++load_probe_count_;
     is_load_waiting_ = true;
   }
 }
@@ -107,6 +109,7 @@ void FailureTracker::CancelProbes() {
     if (const auto entry = failures_.find(expert); entry != failures_.end())
       entry->second.is_probe_due = false;
   }
+  load_probe_count_ = 0;
   is_recovering_ = needs_control_probe_ = is_load_waiting_ = false;
 }
 
@@ -136,6 +139,11 @@ std::optional<FailureTracker::ExpertCall> FailureTracker::TakeProbe() {
   while (!probes_.empty()) {
     const LayerExpert expert = probes_.front();
     probes_.pop_front();
+    if (load_probe_count_ > 0) {
+      --load_probe_count_;
+    } else if (!is_recovering_) {
+      is_load_waiting_ = false;
+    }
     const auto entry = failures_.find(expert);
     if (entry == failures_.end() || !std::exchange(entry->second.is_probe_due, false) ||
         !IsHeld(expert)) {

@@ -42,7 +42,7 @@ class FailureTracker {
   // Follows a load. Makes a probe due for `probed_experts`, and for each one that returns after a
   // failure.
   void SetExperts(const PlacementRows& experts, std::vector<LayerExpert> probed_experts);
-  // True until those probes have ended.
+  // True until those probes, which go first, and a recovery that they begin have ended.
   [[nodiscard]] bool IsLoadWaiting() const { return is_load_waiting_; }
 
   [[nodiscard]] bool HasProbe() const { return !probes_.empty(); }
@@ -80,6 +80,7 @@ class FailureTracker {
   std::optional<ExpertCall> working_call_;  // A recent one that has succeeded.
   PlacementRows held_experts_ = PlacementRows(1);
   std::deque<LayerExpert> probes_;
+  std::size_t load_probe_count_ = 0;  // The first ones of `probes_`.
   // A probe has failed during the recovery. One of `working_call_` tells whether the outage is
   // back.
   bool needs_control_probe_ = false;
