@@ -26,7 +26,7 @@ A timeout that grows with each false pause was rejected unbuilt: it would also d
 ## Cost
 
 Reads of `/proc` for each expired timeout. A client that hangs with a spinning thread and sends no heartbeats is awaited for 30 s.
-One whose process the node cannot see, as in another pid namespace, has only the earlier timeout. A worker that gets too little CPU for its rows still makes a step time out.
+[NW53-r](NW53-r-worker-in-another-pid-namespace.md) covers other pid namespaces. A worker that gets too little CPU for its rows still makes a step time out.
 
 ## Test
 

@@ -36,7 +36,9 @@ A host may deny the priority, or run none of Hulmesh's threads, as when a hyperv
 Take two runs that are equal until time t. In the first, the host's Hulmesh processes are paused at t. In the second, none of their threads gets a CPU from t until
 t + 1 s. In neither does any code of Hulmesh run there in that second, and the kernel answers packets alike for a stopped and a runnable process. So the other
 hosts receive the same packets, and decide the same. The promised detection time makes them evict the machine of the first run at t + 0.3 s, and so also that of the second.
-A further process as a witness would need a CPU too, and earlier lateness says nothing about a sudden stall. The eviction ends with the stall, and changes no result.
+A further process as a witness would need a CPU too, packets that the kernel sends later by itself also outlive a pause, and earlier lateness says nothing about a sudden stall. The eviction ends with the stall, and changes no result.
+
+For a hypervisor, the proof is complete, since no code of the host runs. Under a quota or without the priority, it covers Hulmesh's own processes: only a witness that the operator runs outside the quota, or with a privilege, could tell the cases apart.
 
 ## Cost
 

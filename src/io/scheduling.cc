@@ -1,8 +1,11 @@
 #include "io/scheduling.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -23,6 +26,18 @@ struct SchedulingAttributes {
   std::uint64_t deadline_nanoseconds = 0;
   std::uint64_t period_nanoseconds = 0;
 };
+
+bool ListsRunnableThread(const std::string& task_directory, std::string_view thread_name) {
+  const std::string pattern = thread_name.empty() ? ") R " : fmt::format("({}) R ", thread_name);
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(task_directory, error), end;
+       !error && thread != end; thread.increment(error)) {
+    std::string fields;
+    std::getline(std::ifstream(thread->path() / "stat"), fields);
+    if (fields.find(pattern) != std::string::npos) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -70,15 +85,22 @@ void MoveToCpu(int cpu) {
 }
 
 bool HasRunnableThread(pid_t pid, std::string_view thread_name) {
-  const std::string pattern = thread_name.empty() ? ") R " : fmt::format("({}) R ", thread_name);
+  return ListsRunnableThread(fmt::format("/proc/{}/task", pid), thread_name);
+}
+
+// A directory of another file system could block the caller.
+bool HasRunnableThread(const FileDescriptor& task_directory) {
+  struct statfs status {};
+  return fstatfs(task_directory.Get(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC &&
+         ListsRunnableThread(fmt::format("/proc/self/fd/{}", task_directory.Get()), {});
+}
+
+FileDescriptor OpenTaskDirectoryForPeer(pid_t peer_pid) {
   std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
-       !error && thread != end; thread.increment(error)) {
-    std::string fields;
-    std::getline(std::ifstream(thread->path() / "stat"), fields);
-    if (fields.find(pattern) != std::string::npos) return true;
-  }
-  return false;
+  if (std::filesystem::equivalent("/proc/self/ns/pid", fmt::format("/proc/{}/ns/pid", peer_pid),
+                                  error))
+    return {};
+  return FileDescriptor(open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
 }  // namespace hulmesh

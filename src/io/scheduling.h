@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "io/file_descriptor.h"
 
 namespace hulmesh {
 
@@ -42,5 +43,11 @@ void MoveToCpu(int cpu);
 // Returns whether a thread of the process `pid` runs or waits for a CPU. An empty `thread_name`
 // matches all threads. Returns false for a stopped process, and if /proc does not tell.
 [[nodiscard]] bool HasRunnableThread(pid_t pid, std::string_view thread_name = {});
+// The same for a process whose directory /proc/PID/task is open, in any pid namespace.
+[[nodiscard]] bool HasRunnableThread(const FileDescriptor& task_directory);
+
+// Opens this process's task directory for the process `peer_pid`, unless that can find it by its
+// pid. Returns a closed descriptor then, and after a failure.
+[[nodiscard]] FileDescriptor OpenTaskDirectoryForPeer(pid_t peer_pid);
 
 }  // namespace hulmesh

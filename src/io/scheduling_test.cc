@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sched.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -10,6 +12,9 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "io/clock.h"
+#include "io/shared_stream.h"
+#include "io/unix_socket.h"
 
 namespace hulmesh {
 namespace {
@@ -32,6 +37,11 @@ std::string ReadLine(const std::filesystem::path& path) {
 
 bool WriteLine(const std::filesystem::path& path, const std::string& line) {
   return (std::ofstream(path) << line << std::flush).good();
+}
+
+void WaitUntilReadable(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.Get(), .events = POLLIN};
+  poll(&entry, 1, /*timeout=*/60'000);
 }
 
 TEST(MoveToCpuTest, KeepsAMaskThatIsNarrowerThanTheCpuset) {
@@ -64,6 +74,37 @@ TEST(MoveToCpuTest, ThreadCanUseACpuThatIsLaterAddedToItsCpuset) {
     EXPECT_TRUE(WriteLine(parent / "tasks", "0"));
   }).join();
   std::filesystem::remove(directory);
+}
+
+// The child is a node in a pid namespace of its own, and this process a client that never sleeps.
+TEST(HasRunnableThreadTest, SeesAPeerOutsideThePidNamespace) {
+  const std::string name = fmt::format("hulmesh_scheduling_test_{}", getpid());
+  pid_t child = -1;
+  // The namespace applies only to the children of the thread that creates it.
+  std::jthread([&] {
+    if (unshare(CLONE_NEWPID) == 0) child = fork();
+    if (child != 0) return;
+    const FileDescriptor listener = ListenOnAbstractSocket(name);
+    WaitUntilReadable(listener);
+    const FileDescriptor socket = AcceptConnection(listener);
+    WaitUntilReadable(socket);
+    const bool is_accepted = SharedStream::Accept(socket.Get()) != nullptr;
+    const FileDescriptor directory = SharedStream::PeekTaskDirectory(socket.Get());
+    // The client may briefly sleep in a page fault.
+    const Time deadline = ReadClock() + std::chrono::seconds(30);
+    while (is_accepted && directory.IsOpen() && ReadClock() < deadline) {
+      if (HasRunnableThread(directory)) _exit(0);
+    }
+    _exit(1);
+  }).join();
+  if (child < 0) GTEST_SKIP() << "cannot create a pid namespace";
+  FileDescriptor socket;
+  int status = 0;
+  while (waitpid(child, &status, WNOHANG) == 0) {
+    if (!socket.IsOpen() && (socket = ConnectToAbstractSocket(name)).IsOpen())
+      std::ignore = SharedStream::Offer(socket.Get());
+  }
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "base/adaptive_mutex.h"
 #include "base/backlog_copy.h"
 #include "base/check.h"
+#include "io/unix_socket.h"
 
 namespace hulmesh {
 namespace {
@@ -20,20 +21,20 @@ namespace {
 constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kControlBytes = 64 << 10;  // A multiple of every page size.
 
-// One byte with space for one descriptor.
+// One byte with space for the descriptor of the memory, and optionally that of the sender's task
+// directory. A receiver gets no descriptor for which it has no space.
 struct DescriptorMessage {
-  DescriptorMessage() = default;
+  explicit DescriptorMessage(bool has_task_directory = false) {
+    header.msg_controllen = CMSG_LEN((has_task_directory ? 2 : 1) * sizeof(int));
+  }
   DescriptorMessage(const DescriptorMessage&) = delete;
   DescriptorMessage& operator=(const DescriptorMessage&) = delete;
   ~DescriptorMessage() = default;
 
   std::uint8_t byte = 0;
   iovec vector{&byte, 1};
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_LEN(sizeof(int))> control{};
-  msghdr header{.msg_iov = &vector,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_LEN(2 * sizeof(int))> control{};
+  msghdr header{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data()};
 };
 
 void MapPart(std::uint8_t* address, std::size_t size, const FileDescriptor& memory,
@@ -130,10 +131,12 @@ SharedStream SharedStream::Offer(int socket, std::size_t ring_bytes) {
                   file_bytes);
   CheckSystemCall(fcntl(memory.Get(), F_ADD_SEALS, F_SEAL_SHRINK), "seal shared memory");
   SharedStream stream(socket, memory, ring_bytes, 0);
-  DescriptorMessage message;
+  const FileDescriptor task_directory = OpenTaskDirectoryForPeer(GetPeerCredentials(socket).pid);
+  DescriptorMessage message(task_directory.IsOpen());
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
-  *control = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  StoreUnaligned(CMSG_DATA(control), memory.Get());
+  *control = {
+      .cmsg_len = message.header.msg_controllen, .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  StoreUnaligned(CMSG_DATA(control), std::array{memory.Get(), task_directory.Get()});
   if (sendmsg(socket, &message.header, MSG_NOSIGNAL) < 0 && errno != EPIPE && errno != ECONNRESET) {
     ThrowSystemError(errno, "send shared memory");
   }
@@ -162,6 +165,17 @@ std::unique_ptr<SharedStream> SharedStream::Accept(int socket) {
                    "rings of {} to {}",
                    seals, status.st_size, kMinRingBytes, kMaxRingBytes);
   return std::make_unique<SharedStream>(SharedStream(socket, memory, ring_bytes, 1));
+}
+
+FileDescriptor SharedStream::PeekTaskDirectory(int socket) {
+  if (GetPeerCredentials(socket).pid != 0) return {};
+  DescriptorMessage message(/*has_task_directory=*/true);
+  if (recvmsg(socket, &message.header, MSG_PEEK | MSG_CMSG_CLOEXEC) <= 0) return {};
+  const cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
+  if (control == nullptr || control->cmsg_type != SCM_RIGHTS) return {};
+  const auto descriptors = LoadUnaligned<std::array<int, 2>>(CMSG_DATA(control));
+  const FileDescriptor memory(descriptors[0]);
+  return FileDescriptor(control->cmsg_len == message.control.size() ? descriptors[1] : -1);
 }
 
 std::span<std::uint8_t> SharedStream::GetSpace() {

@@ -31,6 +31,10 @@ class SharedStream {
   // unless the peer has called Offer. Throws IoError.
   [[nodiscard]] static std::unique_ptr<SharedStream> Accept(int socket);
 
+  // Has the requirement of Accept, and reads nothing. Returns the directory for HasRunnableThread
+  // of a peer in another pid namespace, and else a closed descriptor.
+  [[nodiscard]] static FileDescriptor PeekTaskDirectory(int socket);
+
   SharedStream(SharedStream&&) = default;
   SharedStream& operator=(SharedStream&&) = delete;
   // The socket must still be open if input has been retained.

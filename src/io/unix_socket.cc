@@ -94,10 +94,10 @@ void SetSendBufferSize(const FileDescriptor& socket, int size) {
                   "set a send buffer of {} bytes", size);
 }
 
-ucred GetPeerCredentials(const FileDescriptor& socket) {
+ucred GetPeerCredentials(int socket) {
   ucred credentials{};
   socklen_t size = sizeof(credentials);
-  CheckSystemCall(getsockopt(socket.Get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size),
+  CheckSystemCall(getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size),
                   "read the credentials of a socket's peer");
   return credentials;
 }

@@ -29,7 +29,10 @@ namespace hulmesh {
 void SetSendBufferSize(const FileDescriptor& socket, int size);
 
 // Returns the process that connected or listened. Its pid is 0 if it is in another pid namespace.
-[[nodiscard]] ucred GetPeerCredentials(const FileDescriptor& socket);
+[[nodiscard]] ucred GetPeerCredentials(int socket);
+[[nodiscard]] inline ucred GetPeerCredentials(const FileDescriptor& socket) {
+  return GetPeerCredentials(socket.Get());
+}
 
 // Returns a closed descriptor if no connection is pending. Works for TCP listeners too.
 [[nodiscard]] FileDescriptor AcceptConnection(const FileDescriptor& listener);

@@ -161,8 +161,7 @@ bool ClientServer::IsClientRunnable(ConnectionId client) const {
   if (found == clients_.end()) return false;
   const ClientSocket& socket = found->second.socket;
   // A thread may write its heartbeat and sleep again while /proc is read.
-  return socket.HasInput() || HasRunnableThread(GetPeerCredentials(socket.GetDescriptor()).pid) ||
-         socket.HasInput();
+  return socket.HasInput() || socket.IsPeerRunnable() || socket.HasInput();
 }
 
 void ClientServer::CloseClient(ConnectionId client) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/backlog_copy.h"
+#include "io/unix_socket.h"
 #include "protocol/client_messages.h"
 #include "runtime/memory_floor.h"
 
@@ -32,12 +33,18 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
     }
   }
   if (!shared_) return socket_.Receive(consumer);
+  if (is_first_read) task_directory_ = SharedStream::PeekTaskDirectory(GetDescriptor().Get());
   shared_->StopWaiting();
   // A client that has died in the listener's queue must end before the hello of its successor.
   has_ended_ = is_readable && !shared_->ReadWakeups(/*until_empty=*/is_first_read);
   const std::optional<std::size_t> byte_count = shared_->Receive(consumer);
   if (!byte_count) EndWithError(CorruptData("its shared memory has invalid positions"));
   return byte_count.value_or(0);
+}
+
+bool ClientSocket::IsPeerRunnable() const {
+  return task_directory_.IsOpen() ? HasRunnableThread(task_directory_)
+                                  : HasRunnableThread(GetPeerCredentials(GetDescriptor()).pid);
 }
 
 void ClientSocket::EndWithError(const Error& error) {

@@ -41,6 +41,8 @@ class ClientSocket {
     return shared_ ? shared_->RetainInput() : nullptr;
   }
   [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
+  // Returns whether a thread of the client runs or waits for a CPU.
+  [[nodiscard]] bool IsPeerRunnable() const;
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
   [[nodiscard]] bool IsPeerComputing() const { return shared_ && shared_->IsPeerComputing(); }
   void SetPollingHint(PollingLayout hint) {
@@ -70,6 +72,7 @@ class ClientSocket {
   bool has_received_ = false;
   bool is_blocked_ = false;  // The latest Flush has left output behind.
   bool has_ended_ = false;
+  FileDescriptor task_directory_;  // As from SharedStream::PeekTaskDirectory.
   bool is_shut_down_ = false;
   bool is_polling_ = false;
   std::unique_ptr<SharedStream> shared_;
