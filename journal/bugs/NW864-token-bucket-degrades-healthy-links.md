@@ -10,7 +10,7 @@ With buckets of 1 MB and one sender a step, up to 4 healthy links were degraded 
 
 ## Cause
 
-The machine's peak throughput was a bucket's burst, and a link that alone had a backlog had no peers. A trace showed no peer rate at all in 12 of 17 degradations.
+The machine's peak throughput was a bucket's burst, and a link that alone had a backlog had no peers. A trace showed no peer rate at all in 11 of 15 degradations.
 
 ## Fix
 
