@@ -19,9 +19,6 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # A fused multiply-add would change the bits of a term.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off
                     -fno-semantic-interposition)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  add_compile_options(-mpopcnt)  # Every x86-64 processor since 2008 has it.
-endif()
 if(HULMESH_SANITIZE)
   add_compile_options(-fsanitize=${HULMESH_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${HULMESH_SANITIZE})

@@ -1,15 +1,13 @@
-"""An expected failure on an old processor."""
+"""The program on an emulated processor with only the x86-64 baseline."""
 
 import os
 import resource
 import shutil
-import signal
 import subprocess
 
 import pytest
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="NW403")
 def test_program_has_no_illegal_instruction_without_popcnt(hulmesh_path):
     emulator = shutil.which("qemu-x86_64") or shutil.which("qemu-x86_64-static")
     if not emulator or os.uname().machine != "x86_64":
@@ -20,4 +18,4 @@ def test_program_has_no_illegal_instruction_without_popcnt(hulmesh_path):
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CORE, (0, 0)),
         timeout=120,
     )
-    assert process.returncode != -signal.SIGILL
+    assert process.returncode == 0
