@@ -14,8 +14,14 @@ The load's probe waited behind those that invalid rows had caused, and the reply
 
 ## Fix
 
-A load's probes go first, and its reply waits only for those. Failed calls add no probe during a recovery. The reported case now takes 2 s, against none before probes existed.
+A load's probes go first, and its reply waits only for those. Failed calls add no probe during a recovery.
+
+That first fix still took 16 s in 4 of 8 further runs: the expert had a probe in each of 12 layers, and each waited for a long batch. A turn of probes now lasts as long as the latest batch. Ten runs then took at most 0.5 s.
+
+## Cost
+
+While probes are queued, a busy worker gives them up to half of its time, or one slow probe for each batch.
 
 ## Test
 
-The two tests in `src/client/library/failure_tracker_test.cc`.
+The two tests in `src/client/library/failure_tracker_test.cc`. The length of the turns has no test, since it would assert a speed.

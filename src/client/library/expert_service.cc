@@ -245,11 +245,6 @@ void ExpertService::ClearFailures() {
   }
 }
 
-bool ExpertService::TakeProbeTurn() {
-  is_probe_turn_ = !probing_ranks_.empty() && (!is_probe_turn_ || waiting_ranks_.empty());
-  return is_probe_turn_;
-}
-
 void ExpertService::RunNextProbe(std::unique_lock<AdaptiveMutex>& lock) {
   const std::size_t rank_index = probing_ranks_.front();
   probing_ranks_.pop_front();
@@ -268,10 +263,12 @@ void ExpertService::RunNextProbe(std::unique_lock<AdaptiveMutex>& lock) {
   const bool needs_thread = CanStartCall();
   lock.unlock();
   if (needs_thread) connections_.RequestTaskCall();
+  const TimePoint start_time = Clock::now();
   const std::optional<bool> has_failed = prober_.RunProbe(group_.ranks[rank_index], *probe, row);
   lease.reset();
 
   lock.lock();
+  probe_time_ -= Clock::now() - start_time;
   ++free_call_count_;
   rank.running_generations.erase(std::ranges::find(rank.running_generations, generation));
   rank.failures.RecordProbe(*probe, has_failed);
@@ -405,7 +402,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   };
   if (!may_block) return unlock_and_request_thread(CanStartCall() && fast_batch_count_ == 0);
   while (CanStartCall() && !stop.stop_requested()) {
-    if (TakeProbeTurn()) {
+    if (IsProbeTurn()) {
       RunNextProbe(lock);
       continue;
     }
@@ -465,6 +462,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     rank.running_generations.erase(
         std::ranges::find(rank.running_generations, workspace.generation));
     if (!rank.pending_confirmation.empty()) ReportFailures(rank_index);
+    probe_time_ = duration;
     mean_batch_time_ +=
         (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;
     connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);

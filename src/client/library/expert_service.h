@@ -119,8 +119,9 @@ class ExpertService {
   void CopySampledRow(Workspace& workspace) const;
   // Queues the rank's probes, and sends its due messages. The mutex keeps those in order.
   void ReportFailures(std::size_t rank_index);
-  // Probes take turns with batches.
-  [[nodiscard]] bool TakeProbeTurn();
+  [[nodiscard]] bool IsProbeTurn() const {
+    return !probing_ranks_.empty() && (probe_time_ >= Duration() || waiting_ranks_.empty());
+  }
   // Releases `lock` during the call.
   void RunNextProbe(std::unique_lock<AdaptiveMutex>& lock);
   // Releases `lock` while it sends.
@@ -150,7 +151,8 @@ class ExpertService {
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
   std::deque<std::size_t> probing_ranks_;
-  bool is_probe_turn_ = false;
+  Duration
+      probe_time_{};  // What is left of the probes' turn, which is as long as the latest batch.
   RankTurns rank_turns_;
   JobId latest_job_ = 0;
   std::uint64_t job_change_count_ = 0;
