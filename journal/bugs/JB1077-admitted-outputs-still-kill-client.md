@@ -14,7 +14,7 @@ The outputs reserved all memory but 8 MiB, which the worker's budget and the rin
 
 ## Fix
 
-The unwritten pages of the output rings count as reserved too. A further output must leave free half as many bytes as are still unwritten, and the worker's budget excludes the unwritten ones. Small outputs are written at once, and measured whenever their total reaches a further MiB.
+The unwritten pages of the output rings count as reserved too, [as far as rows can fill them](JB1226-unused-rings-refuse-small-steps.md). A further output must leave free half as many bytes as are still unwritten, and the worker's budget excludes the unwritten ones. Small outputs are written at once, and measured whenever their total reaches a further MiB.
 
 ## Cost
 

@@ -278,3 +278,19 @@ def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB100
     assert "bytes of memory for rows" in process.stdout
     # The rings and a worker need the rest, unless the outputs are small and written at once.
     assert token_count == 15 or int(process.stdout.split()[0]) < 140
+
+
+def test_unused_rings_leave_memory_for_small_steps():  # JB1226
+    script = """
+import numpy as np
+clients = [hulmesh.connect(sys.argv[1], [0], timeout=300) for _ in range(16)]
+ids = np.zeros((160, 4), np.int32) + np.arange(4)
+batch = (np.zeros((160, 4096), np.uint16), ids, np.ones(ids.shape, np.float32))
+print(clients[0].exchange({0: batch})[0].output.shape)
+"""
+    with (
+        create_control_group(200) as add_process,
+        start_small_cluster("2x1x1", hidden=4096) as cluster,
+    ):
+        options = {"preexec_fn": lambda: add_process(os.getpid()), "timeout": 400}
+        assert run_script(script, cluster.state_dir, **options).stdout == "(160, 4096)\n"

@@ -40,7 +40,10 @@ std::mutex& GetPoolMutex() {
 struct Reservations {
   std::map<void*, std::size_t> byte_counts;
   std::size_t total_bytes = 0;
+  std::map<void*, std::size_t> ring_byte_counts;
 };
+
+std::atomic<std::size_t> small_output_bytes = 0;  // Those in use, which have no mapping.
 
 Reservations& GetReservations() {
   static auto* const reservations = new Reservations;
@@ -69,21 +72,30 @@ std::size_t GetReservedBytes() {
 }
 
 // The kernel counts a page against the host or a control group only once it is written.
-std::uint64_t MeasureUnreservedMemory(bool has_headroom) {
+std::uint64_t CountUnwrittenBytes(const std::map<void*, std::size_t>& byte_counts) {
   const std::size_t page_bytes = sysconf(_SC_PAGESIZE);
+  const auto is_unwritten = [](unsigned char flags) { return (flags & 1) == 0; };
   std::uint64_t unwritten_bytes = 0;
-  {
-    const std::lock_guard lock(GetPoolMutex());
-    std::vector<unsigned char> page_flags;
-    for (const auto& [address, byte_count] : GetReservations().byte_counts) {
-      page_flags.assign((byte_count + page_bytes - 1) / page_bytes, 0);
-      mincore(address, byte_count, page_flags.data());
-      unwritten_bytes += page_bytes * std::ranges::count_if(page_flags, [](unsigned char flags) {
-                           return (flags & 1) == 0;
-                         });
-    }
+  std::vector<unsigned char> page_flags;
+  const std::lock_guard lock(GetPoolMutex());
+  for (const auto& [address, byte_count] : byte_counts) {
+    page_flags.resize((byte_count + page_bytes - 1) / page_bytes);
+    if (mincore(address, byte_count, page_flags.data()) != 0) continue;  // A fork omits the rings.
+    unwritten_bytes += page_bytes * std::ranges::count_if(page_flags, is_unwritten);
   }
+  return unwritten_bytes;
+}
+
+// A ring's pages are written only up to its backlog, which the rows in use and `new_bytes` bound.
+std::uint64_t GetMaxBacklogBytes(std::size_t new_bytes) {
+  return GetReservedBytes() + small_output_bytes + new_bytes;
+}
+
+std::uint64_t MeasureUnreservedMemory(std::size_t new_bytes, bool has_headroom) {
+  std::uint64_t unwritten_bytes = CountUnwrittenBytes(GetReservations().byte_counts);
   if (has_headroom) unwritten_bytes = AddHeadroom(unwritten_bytes);
+  unwritten_bytes += std::min(CountUnwrittenBytes(GetReservations().ring_byte_counts),
+                              GetMaxBacklogBytes(new_bytes));
   const std::uint64_t physical_bytes = MeasurePhysicalMemory();
   return std::min(MeasureMappableMemory(),
                   physical_bytes - std::min(physical_bytes, unwritten_bytes));
@@ -94,8 +106,10 @@ bool AdmitBytes(std::size_t byte_count, bool is_output) {
   static std::atomic<std::size_t> unmeasured_bytes = 0;  // Of outputs.
   if ((is_output ? unmeasured_bytes += byte_count : byte_count) < kMinAdmittedBytes) return true;
   const bool is_admitted =
-      byte_count + kMarginBytes + AddHeadroom(GetReservedBytes()) <= MeasureMappableMemory() ||
-      byte_count + kMarginBytes <= MeasureUnreservedMemory(/*has_headroom=*/is_output);
+      byte_count + kMarginBytes + AddHeadroom(GetReservedBytes()) +
+              GetMaxBacklogBytes(byte_count) <=
+          MeasureMappableMemory() ||
+      byte_count + kMarginBytes <= MeasureUnreservedMemory(byte_count, /*has_headroom=*/is_output);
   if (is_admitted) unmeasured_bytes = 0;
   return is_admitted;
 }
@@ -103,33 +117,37 @@ bool AdmitBytes(std::size_t byte_count, bool is_output) {
 [[noreturn]] void ThrowOutOfMemory(std::size_t byte_count, bool is_output) {
   throw OutOfMemory(fmt::format(
       "the client needs {} bytes of memory for rows, but its process has {} bytes available",
-      byte_count + kMarginBytes, MeasureUnreservedMemory(/*has_headroom=*/is_output)));
+      byte_count + kMarginBytes, MeasureUnreservedMemory(byte_count, /*has_headroom=*/is_output)));
 }
 
 // Writes the pages at once, and measures only when such outputs reach a new maximum together.
 std::shared_ptr<void> AllocateSmallOutput(std::size_t byte_count) {
   constexpr std::size_t kMinPageBytes = 4096;
-  static std::atomic<std::size_t> used_bytes = 0;
   static std::atomic<std::size_t> admitted_bytes = kMinAdmittedBytes;
-  if (used_bytes + byte_count > admitted_bytes) {
+  if (small_output_bytes + byte_count > admitted_bytes) {
     if (!AdmitBytes(kMinAdmittedBytes, /*is_output=*/true))
       ThrowOutOfMemory(kMinAdmittedBytes, /*is_output=*/true);
     admitted_bytes += kMinAdmittedBytes;
   }
   auto* const bytes = static_cast<std::uint8_t*>(operator new(byte_count));
   for (std::size_t offset = 0; offset < byte_count; offset += kMinPageBytes) bytes[offset] = 0;
-  used_bytes += byte_count;
+  small_output_bytes += byte_count;
   return {bytes, [byte_count](void* address) {
-            used_bytes -= byte_count;
+            small_output_bytes -= byte_count;
             operator delete(address);
           }};
 }
 
 }  // namespace
 
-std::shared_ptr<void> ReserveUnwrittenPages(std::span<std::uint8_t> bytes) {
-  AddReservation(bytes.data(), bytes.size());
-  return {bytes.data(), RemoveReservation};
+std::shared_ptr<void> ReserveRingPages(std::span<std::uint8_t> ring) {
+  std::shared_ptr<void> reservation(ring.data(), [](void* address) {
+    const std::lock_guard lock(GetPoolMutex());
+    GetReservations().ring_byte_counts.erase(address);
+  });
+  const std::lock_guard lock(GetPoolMutex());
+  GetReservations().ring_byte_counts[ring.data()] = ring.size();
+  return reservation;
 }
 
 void MemoryPool::Unmapper::operator()(void* address) const { munmap(address, byte_count); }
@@ -201,7 +219,7 @@ std::uint64_t MemoryPool::MeasureAvailableBytes() {
     const std::uint64_t reserved_bytes = GetReservedBytes();
     // Counting the unwritten pages takes longer, and changes little then.
     if (8 * reserved_bytes <= byte_count) return byte_count - reserved_bytes;
-    return MeasureUnreservedMemory(/*has_headroom=*/false);
+    return MeasureUnreservedMemory(0, /*has_headroom=*/false);
   };
   const std::uint64_t byte_count = measure_bytes();
   if (const std::lock_guard lock(GetPoolMutex()); 2 * free_bytes_ <= byte_count) return byte_count;

@@ -15,9 +15,9 @@ class OutOfMemory : public Error {
   using Error::Error;
 };
 
-// Makes all pools leave memory for the unwritten pages of `bytes`, which begin at a page, until the
+// Makes all pools leave memory for the pages of an output ring that their rows may fill, until the
 // result is destroyed.
-[[nodiscard]] std::shared_ptr<void> ReserveUnwrittenPages(std::span<std::uint8_t> bytes);
+[[nodiscard]] std::shared_ptr<void> ReserveRingPages(std::span<std::uint8_t> ring);
 
 // Provides memory for rows and reuses it, since a page fault costs more than copying the page. It
 // keeps at most twice as many free bytes as were once in use together.

@@ -74,7 +74,7 @@ class MessageStream {
   ForkGuard fork_guard_{socket_.Get()};
   std::uint64_t receive_count_ = 0;
   SharedStream shared_;
-  std::shared_ptr<void> ring_reservation_ = ReserveUnwrittenPages(shared_.GetOutputRing());
+  std::shared_ptr<void> ring_reservation_ = ReserveRingPages(shared_.GetOutputRing());
   std::deque<Segment> output_;  // What waits for space.
 };
 
