@@ -56,11 +56,10 @@ std::vector<TcpAddress> EtcdAnnouncementListener::ReceiveAddresses(const Deploym
     if (size < 0) break;
     try {
       const auto announcement = Decode<Announcement>(ByteView(buffer).first(size));
-      if (!deployment.etcd_cluster_id.empty() &&
-          announcement.etcd_cluster_id == deployment.etcd_cluster_id &&
-          IsIpAddress(announcement.ip)) {
-        ips.insert(announcement.ip);
-      }
+      // A host that has stopped right after its first start may lack the id.
+      const bool may_be_own_cluster = deployment.etcd_cluster_id.empty() ||
+                                      announcement.etcd_cluster_id == deployment.etcd_cluster_id;
+      if (may_be_own_cluster && IsIpAddress(announcement.ip)) ips.insert(announcement.ip);
     } catch (const CorruptData&) {
       // The datagram is from another program.
     }
