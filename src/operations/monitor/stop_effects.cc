@@ -97,9 +97,10 @@ bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
   const ResultCounts& counts = *status.result_counts;
   // No count has the older unclaimed results whose only copy is on a dead machine's disk.
   if (deletes_data && !local_machines.IsSubsetOf(status.members)) return true;
-  // Drained members that lose their connection may have the other copies, until the drain has moved
-  // those. It moves none if too few members are in service.
-  if (remaining != status.members - local_machines &&
+  // The other copies may be on drained members, which may stop at any time or lose their
+  // connection, until the repairs have moved those. They move none if too few members are in
+  // service.
+  if (!(status.members - local_machines).IsSubsetOf(remaining - status.drained) &&
       (counts.repair_count > 0 ||
        (status.members - status.drained).GetCount() < config.copy_count)) {
     return true;
