@@ -12,6 +12,7 @@ from transformers_support import (
     compute_logits,
     create_scaled_model,
     generate_tokens,
+    get_plain_experts,
     make_prompt,
     run_backward,
     run_model_ranks,
@@ -135,3 +136,18 @@ def test_call_that_continues_a_cache_sees_a_negation_of_float32_experts():  # CN
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, dtype=torch.float32)
+
+
+def test_evaluation_follows_the_pruning_of_an_expert():  # CN1227
+    from torch.nn.utils import prune
+
+    def check_rank(rank, model, barrier):
+        model.expert_parallelism.begin_training()
+        with model.expert_parallelism.update_experts(0):
+            for expert in get_plain_experts(model, 0).local_experts.values():
+                prune.identity(expert, "down_proj")
+        assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_scaled_model(1))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)

@@ -97,7 +97,8 @@ class ExpertChanges:
         self._checksums = {key: _compute_checksum(each) for key, each in self._list_parameters()}
 
     def _list_parameters(self) -> list[tuple[tuple[ExpertKey, str], torch.Tensor]]:
-        experts = self._experts.get_parameters().items()
+        """Returns the tensors that a layer uses, which pruning makes differ from parameters."""
+        experts = self._experts._get_experts().items()
         return [((key, name), each) for key, weights in experts for name, each in weights.items()]
 
     def _record_step(self, optimizer: Any) -> None:
