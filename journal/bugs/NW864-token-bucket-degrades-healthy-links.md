@@ -14,7 +14,7 @@ The machine's peak throughput was a bucket's burst, and a link that alone had a 
 
 ## Fix
 
-A slow link counts as degraded only once another link of its machine has carried a probe that no bucket of up to 1 s at the slow rate could pass. If two others are as slow instead, that rate is the machine's reference for 30 s. No link was degraded in 4 runs of 14 steps. The options are in [the entry on slow links](../slow-links-without-a-rate.md#token-buckets).
+A slow link counts as degraded only once another link of its machine has carried a probe that no bucket of up to 1 s at the slow rate could pass. If two others are as slow instead, that rate is the machine's reference for [2 to 30 s](NW1228-common-rate-hides-slow-link.md). No link was degraded in 4 runs of 14 steps. The options are in [the entry on slow links](../slow-links-without-a-rate.md#token-buckets).
 
 ## Cost
 

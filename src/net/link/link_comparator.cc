@@ -15,7 +15,11 @@ constexpr Duration kCheckTimeout = 500ms;
 constexpr double kRateTolerance = 1.5;
 // So many slow links, or all of at least two, show the network's rate and no faults.
 constexpr std::size_t kMinCommonLinkCount = 3;
-constexpr Duration kCommonRateLifetime = 30s;
+// Those links may recover, so their rate limits the reference only briefly. While it keeps
+// returning, as behind token buckets, that time grows, which saves checks.
+constexpr Duration kMinCommonRateLifetime = 2s;
+constexpr Duration kMaxCommonRateLifetime = 30s;
+constexpr int kLifetimeGrowthFactor = 4;
 // A shared network that keeps one link's backlog steady for this long does so for others too. Their
 // isolated stalls then explain nothing.
 constexpr Duration kMinLastingBacklogTime = 300ms;
@@ -64,7 +68,10 @@ bool LinkComparator::CheckSuspects(const Links& links, std::bitset<kPortCount> s
   if (is_undecided && (suspects | failed_ports_).count() >=
                           std::clamp<std::size_t>(link_count, 2, kMinCommonLinkCount)) {
     common_rate_ = slow_rate;
-    common_rate_end_ = now + kCommonRateLifetime;
+    if (now > common_rate_end_ + kMaxCommonRateLifetime) common_rate_lifetime_ = {};
+    common_rate_lifetime_ = std::clamp(kLifetimeGrowthFactor * common_rate_lifetime_,
+                                       kMinCommonRateLifetime, kMaxCommonRateLifetime);
+    common_rate_end_ = now + common_rate_lifetime_;
     for (Port port = 0; port < kPortCount; ++port) {
       if (!suspects[port]) continue;
       links[port].estimator->ClearDegradation();

@@ -48,6 +48,7 @@ class LinkComparator {
   double peak_rate_ = 0;
   double checked_rate_ = 0;  // The highest slow rate for which a check has passed.
   double common_rate_ = 0;   // At which several links were slow. It limits the reference.
+  Duration common_rate_lifetime_{};
   Time common_rate_end_{};
   std::array<double, kPortCount> degraded_rates_{};  // Of the latest decision; 0 if healthy.
   std::bitset<kPortCount> failed_ports_;             // In the checks for the present suspects.

@@ -116,6 +116,16 @@ TEST_F(LinkComparatorTest, SecondSlowLinkThatIsIdleHidesNothing) {
   EXPECT_TRUE(comparator_.IsDegraded(0));
 }
 
+TEST_F(LinkComparatorTest, LinkThatStaysSlowAfterTheOthersHaveRecoveredIsFound) {
+  SlowFirstLink();
+  for (const Port port : {1, 2, 3}) links_[port].rate /= 10;
+  RunStep({0, 1, 2, 3}, 100'000);
+  EXPECT_EQ(were_degraded_.count(), 0);
+  for (const Port port : {1, 2, 3}) links_[port].rate *= 10;
+  RunStep({0, 1, 2, 3}, 600'000);
+  EXPECT_TRUE(comparator_.IsDegraded(0));
+}
+
 TEST_F(LinkComparatorTest, OnlyLinkOfAMachineNeedsNoCheck) {
   SlowFirstLink();
   links_.resize(1);
