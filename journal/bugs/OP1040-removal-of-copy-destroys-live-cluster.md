@@ -21,6 +21,7 @@ A single owner was rejected: a copy that has been started once, as a test of the
 ## What remains
 
 A link has no reference until a process has started with it, on this version. A plain `down` on the copy still stops the processes whose pid files are behind the links.
+If both directories have run, `down --remove` stops no such process, even its own; run `down` first.
 
 ## Cost
 

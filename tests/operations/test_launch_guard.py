@@ -161,5 +161,10 @@ def test_data_behind_a_link_stays_until_its_last_state_directory_is_removed(
     assert "stays" in run_hulmesh("down", "--state-dir", tmp_path / "backup", "--remove").stderr
     with hulmesh.connect(directory) as client:
         assert_results_equal({0: client.fetch(step, 0)}, batches)
+    unreadable_path = tmp_path / "disks/0/hulmesh_reference_0"  # OP1211: as on a failed disk.
+    unreadable_path.symlink_to(unreadable_path)
+    assert run_hulmesh("down", "--state-dir", directory, "--remove", check=False).returncode == 1
+    assert "stopped 0" in run_hulmesh("down", "--state-dir", directory).stdout
+    unreadable_path.unlink()
     run_hulmesh("down", "--state-dir", directory, "--remove")
     assert list(tmp_path.glob("disks/*/*")) == []

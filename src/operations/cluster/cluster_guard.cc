@@ -90,13 +90,15 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
   const bool removes_files =
       removal == Removal::kAll || (removal == Removal::kUnusedCluster &&
                                    std::filesystem::exists(GetUnusedMarkerPath(state_directory)));
-  if (removes_files) DetachLinkedData(state_directory);  // Pid files may be behind the links too.
+  // Pid files may be behind the links too.
+  const std::exception_ptr link_error = removes_files ? DetachLinkedData(state_directory) : nullptr;
   int process_count = 0;
   // Repeats, because another thread of the owner may have been restarting a node.
   while (const int count = KillProcesses(ListPidPaths(state_directory))) process_count += count;
   if (process_count > 0) {
     AppendToClusterLog(state_directory, fmt::format("stopped {} processes", process_count));
   }
+  if (link_error) std::rethrow_exception(link_error);
   if (!removes_files) return process_count;
   ReleaseStartReserve(state_directory);
   RemoveDirectoryTree(

@@ -61,18 +61,27 @@ void AddLinkedDataReferences(const StateDirectory& state_directory, const fs::pa
   }
 }
 
-void DetachLinkedData(const StateDirectory& state_directory) {
+std::exception_ptr DetachLinkedData(const StateDirectory& state_directory) {
+  std::exception_ptr error;
+  const auto try_detach = [&](const fs::path& path) {
+    try {
+      DetachLink(path);
+    } catch (const std::exception&) {
+      if (!error) error = std::current_exception();
+    }
+  };
   // The outer links go first, so that no inner one of another state directory is changed.
-  DetachLink(state_directory.GetMachinesRoot());
+  try_detach(state_directory.GetMachinesRoot());
   for (const MachineId machine : ListLocalMachines(state_directory)) {
-    DetachLink(state_directory.GetMachineDirectory(machine));
-    DetachLink(state_directory.GetDataDirectory(machine));
+    try_detach(state_directory.GetMachineDirectory(machine));
+    try_detach(state_directory.GetDataDirectory(machine));
   }
-  DetachLink(state_directory.GetEtcdRoot());
+  try_detach(state_directory.GetEtcdRoot());
   for (int member = 0; member < kEtcdMemberCount; ++member) {
-    DetachLink(state_directory.GetEtcdDirectory(member));
-    DetachLink(GetEtcdDataPath(state_directory, member));
+    try_detach(state_directory.GetEtcdDirectory(member));
+    try_detach(GetEtcdDataPath(state_directory, member));
   }
+  return error;
 }
 
 }  // namespace hulmesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <filesystem>
 
 #include "io/state_directory.h"
@@ -16,7 +17,8 @@ void AddLinkedDataReferences(const StateDirectory& state_directory,
                              const std::filesystem::path& data_path);
 
 // Precedes the removal of the state directory's data. Deletes its references, and each of its
-// symbolic links whose target another state directory still uses.
-void DetachLinkedData(const StateDirectory& state_directory);
+// symbolic links whose target another state directory still uses. Returns the first error, after
+// it has tried all links. Nothing may be deleted then, but the processes can be stopped.
+[[nodiscard]] std::exception_ptr DetachLinkedData(const StateDirectory& state_directory);
 
 }  // namespace hulmesh
