@@ -18,7 +18,7 @@ The rings count only up to the bytes of the rows in use, and without headroom.
 
 ## Cost
 
-Results that the program keeps count as such rows.
+See [JB1229](JB1229-kept-results-count-as-ring-backlog.md).
 
 ## Test
 

@@ -280,13 +280,15 @@ def test_outputs_of_pipelined_steps_are_admitted_together(token_count):  # JB100
     assert token_count == 15 or int(process.stdout.split()[0]) < 140
 
 
-def test_unused_rings_leave_memory_for_small_steps():  # JB1226
+def test_unused_rings_leave_memory_for_small_steps():  # JB1226, JB1229
+    """The kept results take 100 MiB."""
     script = """
 import numpy as np
-clients = [hulmesh.connect(sys.argv[1], [0], timeout=300) for _ in range(16)]
-ids = np.zeros((160, 4), np.int32) + np.arange(4)
+clients = [hulmesh.connect(sys.argv[1], [0], durable=False, timeout=300) for _ in range(16)]
+ids = np.full((160, 4), -1, np.int32)
 batch = (np.zeros((160, 4096), np.uint16), ids, np.ones(ids.shape, np.float32))
-print(clients[0].exchange({0: batch})[0].output.shape)
+results = [clients[0].exchange({0: batch}) for _ in range(80)]
+print(results[-1][0].output.shape)
 """
     with (
         create_control_group(200) as add_process,

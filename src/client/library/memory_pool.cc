@@ -86,16 +86,17 @@ std::uint64_t CountUnwrittenBytes(const std::map<void*, std::size_t>& byte_count
   return unwritten_bytes;
 }
 
-// A ring's pages are written only up to its backlog, which the rows in use and `new_bytes` bound.
-std::uint64_t GetMaxBacklogBytes(std::size_t new_bytes) {
-  return GetReservedBytes() + small_output_bytes + new_bytes;
+// A ring's pages are written only up to its backlog, which the open steps' outputs bound.
+std::uint64_t GetMaxBacklogBytes(std::uint64_t unwritten_bytes, std::size_t new_bytes) {
+  return unwritten_bytes + small_output_bytes + new_bytes;
 }
 
 std::uint64_t MeasureUnreservedMemory(std::size_t new_bytes, bool has_headroom) {
-  std::uint64_t unwritten_bytes = CountUnwrittenBytes(GetReservations().byte_counts);
-  if (has_headroom) unwritten_bytes = AddHeadroom(unwritten_bytes);
-  unwritten_bytes += std::min(CountUnwrittenBytes(GetReservations().ring_byte_counts),
-                              GetMaxBacklogBytes(new_bytes));
+  const std::uint64_t row_bytes = CountUnwrittenBytes(GetReservations().byte_counts);
+  const std::uint64_t unwritten_bytes =
+      (has_headroom ? AddHeadroom(row_bytes) : row_bytes) +
+      std::min(CountUnwrittenBytes(GetReservations().ring_byte_counts),
+               GetMaxBacklogBytes(row_bytes, new_bytes));
   const std::uint64_t physical_bytes = MeasurePhysicalMemory();
   return std::min(MeasureMappableMemory(),
                   physical_bytes - std::min(physical_bytes, unwritten_bytes));
@@ -107,7 +108,7 @@ bool AdmitBytes(std::size_t byte_count, bool is_output) {
   if ((is_output ? unmeasured_bytes += byte_count : byte_count) < kMinAdmittedBytes) return true;
   const bool is_admitted =
       byte_count + kMarginBytes + AddHeadroom(GetReservedBytes()) +
-              GetMaxBacklogBytes(byte_count) <=
+              GetMaxBacklogBytes(GetReservedBytes(), byte_count) <=
           MeasureMappableMemory() ||
       byte_count + kMarginBytes <= MeasureUnreservedMemory(byte_count, /*has_headroom=*/is_output);
   if (is_admitted) unmeasured_bytes = 0;
