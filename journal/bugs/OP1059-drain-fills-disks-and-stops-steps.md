@@ -14,14 +14,21 @@ The command waited for repairs that no disk could take, and no result expires wh
 
 ## Fix
 
-A refused repair marks its disk as full, like a refused backup. Once the disks in service cannot take a step's copies, a `drain` of live machines returns them to service, and names the full disks.
-A drained machine keeps its copies, so the new ones are the surplus ones after its return.
+A refused repair marks its disk as full, like a refused backup. If the disks in service cannot take a step's copies when a step fails or the timeout passes, a `drain` of live machines returns them to service, and names the full disks.
+A drained machine with a file system of its own keeps its copies, so the new ones are the surplus ones after its return.
 
-The first attempt waited for a failed step as its evidence, and so left an idle cluster drained and full. The second passed the original case, but not a test with three machines: the drained one had dropped each repaired copy, so the other two stayed full. A check before the drain was not built: machines can share a file system, so their free bytes do not add up.
+| Attempt | What failed |
+|---|---|
+| Only a failed step ends the drain | An idle cluster stayed drained and full |
+| The first full disks end it | A refusal is also how a reclamation starts: [OP1212](OP1212-drain-reverts-although-copies-fit.md) |
+| Drained machines drop each repaired copy, as before | With three machines, the other two stayed full after the return |
+| All drained machines keep their copies | [OP1210](OP1210-drain-fills-shared-file-system.md), and the loss [OP1066](OP1066-safe-stop-relies-on-drained-machine.md) |
+
+A check before the drain was not built: machines can share a file system, so their free bytes do not add up.
 
 ## Cost
 
-A step can fail between the first full disk and the reversal; one did in the run with a job. A drain also ends if the disks are full only until their dead bytes are reclaimed, and can then be repeated. A drain frees no space on its machines.
+Steps can fail between the first full disks and the reversal. Results that were stored during the drain stay where they are, so they can keep those disks full. A drain frees no space on a file system that only drained machines use.
 
 ## Test
 

@@ -297,14 +297,18 @@ class Drainer {
     return !CanStoreCopies(snapshot_.config, status_, status_.members, status_.full_disks);
   }
 
-  // No result expires while no step commits, so waiting would make no space.
+  // A refused repair may fit after a reclamation, so full disks end the wait only with a failed
+  // step. No result expires while no step commits.
   void RevertIfCopiesDoNotFit() {
     try {
-      WaitUntil(kSafeStopCondition, [&] { return IsSafeToStop() || LacksDiskSpace(); });
+      WaitUntil(kSafeStopCondition, [&] {
+        return IsSafeToStop() || (status_.has_capacity_failure && LacksDiskSpace());
+      });
       if (IsSafeToStop()) return;
     } catch (const Error& error) {
-      ThrowUnfinishedDrain(error);
+      if (!LacksDiskSpace()) ThrowUnfinishedDrain(error);
     }
+    limits_.deadline = internal::MakeDeadline(Timeout(options_.timeout_seconds));
     const std::string cause = fmt::format(
         "their copies do not fit on the disks of machines {}; free space, for example with "
         "`hulmesh results release`",
@@ -462,7 +466,7 @@ class Drainer {
 
   const DrainOptions& options_;
   const StateDirectory state_directory_;
-  const internal::RequestLimits limits_;
+  internal::RequestLimits limits_;
   internal::ClusterRequests requests_;
   Snapshot snapshot_;
   ClusterStatus status_;

@@ -64,7 +64,7 @@ with hulmesh.connect(directory, range(3), timeout=100) as client:
         usage = os.statvfs(path)
         size = (usage.f_blocks - usage.f_bfree) * usage.f_frsize + (24 << 20)
         subprocess.run(["mount", f"-oremount,size={size}", path], check=True)
-    process = run_program("drain", "--machines=2", "--timeout=200")
+    process = run_program("drain", "--machines=2", "--timeout=30")
     assert "stay in service, because their copies do not fit" in process.stderr, process.stderr
     status = subprocess.check_output([program, "status", "--json", "--state-dir", directory])
     assert json.loads(status)["drained_machines"] == []

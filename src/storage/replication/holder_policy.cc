@@ -64,14 +64,9 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
                                                     std::span<const MachineId> all_candidates,
                                                     const DiskConditions& disks,
                                                     const MachinePredicate& is_allowed) const {
-  const auto get_file_system = [&](MachineId machine) {
-    return std::pair<int, int>(GetDomain(kHostLevel, machine), machine < file_system_indexes_.size()
-                                                                   ? file_system_indexes_[machine]
-                                                                   : 0);
-  };
   std::map<std::pair<int, int>, int> full_disk_counts;
   for (const MachineId machine : disks.full_disks.ToVector())
-    ++full_disk_counts[get_file_system(machine)];
+    ++full_disk_counts[GetFileSystem(machine)];
   std::set<int> unhealthy_hosts;
   for (const MachineId machine : (disks.full_disks | disks.slow_disks).ToVector())
     unhealthy_hosts.insert(GetDomain(kHostLevel, machine));
@@ -81,7 +76,7 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
       if (!is_allowed(machine)) return false;
       if (!unhealthy_hosts.contains(GetDomain(kHostLevel, machine))) return true;
       if (disks.full_disks.Contains(machine) ||
-          full_disk_counts[get_file_system(machine)] >= kMaxFullDiskCount) {
+          full_disk_counts[GetFileSystem(machine)] >= kMaxFullDiskCount) {
         return false;
       }
       if (disks.slow_disks.Contains(machine)) return tier == Tier::kSlowDisk;
@@ -115,6 +110,18 @@ std::vector<MachineId> HolderPolicy::RemoveExcluded(std::span<const MachineId> h
   std::vector<MachineId> remaining(holders.begin(), holders.end());
   std::erase_if(remaining, [&](MachineId holder) { return excluded_.Contains(holder); });
   return remaining;
+}
+
+bool HolderPolicy::IsFileSystemExcluded(MachineId machine) const {
+  return excluded_.Contains(machine) &&
+         std::ranges::none_of(members_.ToVector(), [&](MachineId member) {
+           return GetFileSystem(member) == GetFileSystem(machine);
+         });
+}
+
+std::pair<int, int> HolderPolicy::GetFileSystem(MachineId machine) const {
+  return {GetDomain(kHostLevel, machine),
+          machine < file_system_indexes_.size() ? file_system_indexes_[machine] : 0};
 }
 
 int HolderPolicy::GetDomain(int level, MachineId machine) const {

@@ -50,6 +50,8 @@ class HolderPolicy {
   // are the last candidates of `rank`.
   [[nodiscard]] std::vector<MachineId> ExtractSurplusHolders(MachineId rank,
                                                              std::vector<MachineId>& holders) const;
+  // Returns whether `machine` is drained, and shares its file system with no member in service.
+  [[nodiscard]] bool IsFileSystemExcluded(MachineId machine) const;
 
  private:
   static constexpr int kLevelCount = 3;
@@ -60,6 +62,7 @@ class HolderPolicy {
   [[nodiscard]] std::optional<MachineId> FindCandidate(std::span<const MachineId> all_holders,
                                                        std::span<const MachineId> candidates,
                                                        const MachinePredicate& is_usable) const;
+  [[nodiscard]] std::pair<int, int> GetFileSystem(MachineId machine) const;
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
   // Returns the highest level at which `holders` have too few domains, or std::nullopt.

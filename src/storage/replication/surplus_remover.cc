@@ -40,9 +40,11 @@ void SurplusRemover::Poll(Time now) {
 void SurplusRemover::StartRemoval(ResultId id) {
   if (removals_.contains(id)) return;
   Removal removal{get_holders_(id)};
-  // A drained machine keeps its copies, so that its return frees the space that their repair took.
-  removal.surplus_holders =
-      policy_.RemoveExcluded(policy_.ExtractSurplusHolders(id.rank, removal.remaining_holders));
+  removal.surplus_holders = policy_.ExtractSurplusHolders(id.rank, removal.remaining_holders);
+  // A drained machine keeps its copies, so that its return frees the space that their repair took,
+  // unless they take space from a machine in service.
+  std::erase_if(removal.surplus_holders,
+                [&](MachineId holder) { return policy_.IsFileSystemExcluded(holder); });
   if (removal.surplus_holders.empty()) return;
   removal.awaited_reply_count = removal.remaining_holders.size();
   for (const MachineId holder : removal.remaining_holders) {

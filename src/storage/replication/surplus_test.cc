@@ -145,12 +145,6 @@ TEST(SurplusTest, FetchFollowsACopyThatMovesDuringItsDownload) {
   cluster.machines[3].is_client_paused = true;
   cluster.machines[3].store->HandleFetch(1, {1, step, 0});
   cluster.Run();
-  EXPECT_THAT(ListDurableHolders(cluster), ElementsAre(0, 1));  // A drained machine keeps its copy.
-  const Bytes request =
-      Encode(RepairRequest::kType, MessageHeader{},
-             RepairRequest{.id = {step, 0}, .action = RepairRequest::Action::kDrop});
-  cluster.machines[0].store->HandleMessage(1, request);
-  cluster.Run();
   EXPECT_THAT(ListDurableHolders(cluster), ElementsAre(1));
   cluster.machines[3].is_client_paused = false;
   cluster.Run();
