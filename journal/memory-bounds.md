@@ -79,7 +79,54 @@ The simulator gives each buffer its minimum in a quarter of its seeds, and found
 Tests on real processes found further ones: [one minimum of sums for all jobs](bugs/JB560-held-sums-starve-other-jobs.md), [a halving for each drop, and limits divided among all workers](bugs/JB564-drop-at-worker-collapses-window.md),
 [a holder that refuses the copy](bugs/ST563-holder-restarts-copy-forever.md), and [credits of other nodes against a limit of one process](bugs/NW566-peer-credit-fails-small-step.md).
 
+## Two rules for everything else
+
+The rules above covered the rows of steps. Each further test then found another allocation that some other party could enlarge: [a client's message](bugs/JB900-largest-batch-ends-node.md), [the state of tokens](bugs/JB1001-token-state-kills-source-or-relay.md),
+[open calls](bugs/JB1000-open-calls-kill-nodes.md), [the index of results](bugs/ST1008-index-of-results-kills-holders.md), [a disk's backlog](bugs/ST1100-disk-backlog-exceeds-margin.md). Each now falls under one of two rules.
+What an operation needs as a whole is admitted first, and what only passes through has a buffer's limit. Neither takes a margin, which is for the small allocations that remain.
+
+Catching `std::bad_alloc` was rejected unbuilt: a control group kills without one, and a replica cannot skip a log entry.
+
+| State | Measured | Admitted |
+|---|---|---|
+| An open call at its source | 20 to 80 KB, and 4 to 6 KB since its queues share their chunks | 24 KiB |
+| An open call at a relay | 18 MiB for 25,600 calls | 1 KiB and the counts of its experts |
+| A stored copy | 0.65 KB, and 12 bytes a row | The same, rounded up |
+
+## Stored rows
+
+Relays queued [the rows of fetches](bugs/JB844-concurrent-fetches-kill-holders.md) and [of repairs](bugs/ST1004-relayed-repairs-kill-relay.md) without a bound.
+
+| Option | Verdict |
+|---|---|
+| A holder waits while its link queues are full | Built first. It does nothing for relays, and one slow reader or the node's own backups then blocked all reads |
+| A limit on the requests of each reader | The number of readers is unbounded |
+| The relay forwards each dropped row's head, as for backups | A reader has no credit to withhold, and the window's reply already marks its end |
+| **The queue drops rows, and the reply follows them** | Chosen. The reader sees the gap without a timer, and asks again with a window of what has arrived |
+
+## Placements
+
+Real processes, one run each. The growth of each node's peak:
+
+| Change | Size of the rows | Root | Other members |
+|---|---|---|---|
+| A request for 8,192 experts in 256 layers | 4 MiB | 90 MiB | 45 to 52 MiB |
+| A repair | 5.6 MB | 78 MiB | 30 MiB |
+
+So a change needs 20 times the size of its rows on every member, since any can become the root. With 30 or 60 MiB to spare it was refused, and no node exited.
+We first reserved that for as long as the change was pending, which [failed every step](bugs/PL1091-placement-reservation-fails-steps.md). Steps now have precedence.
+
+## The seeded run
+
+`check-history limits` starts each node at the lowest limit that it accepts, and runs random jobs and faults. The code before these fixes lost a node in its first seed.
+With the listed bugs fixed, seeds 2, 3 and 6 still did. About 35 seeds then passed. With shared control groups and large placements added, 6 of 25 failed, which showed
+[ST1101](bugs/ST1101-reads-hold-other-copies.md), [JB1102](bugs/JB1102-rings-take-memory-of-data-threads.md) and [JB1103](bugs/JB1103-shared-control-group-kills-nodes.md). A seed does not fix the timing, so a failure may need several runs.
+
+The simulator has no allocator, and so checks the accounts instead. No reservation may outlast the steps. A quarter of its seeds have only the memory that their open calls need, and buffers of one token.
+
 ## What is not bounded
 
-Each open call costs a node 25 to 45 KB, and a chunk of 16 KiB for each priority in use on a link. The pages of a client's rings, up to 16 MiB each way, count against a control group when they are first written.
-Neither is admitted. Another program can also take the memory after its measurement.
+- The pages of a client's rings, up to 16 MiB, count against a control group when they are first written. A node releases those of idle rings before it refuses anything.
+- The commit tree keeps a report for each undecided call.
+- A machine that joins takes the log's placement without admission.
+- Another process can take the memory after its measurement.

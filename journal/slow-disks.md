@@ -83,5 +83,21 @@ Rejected unbuilt:
 The probes of one backup are limited to `(1 + 2t)^2` after `t` seconds, so that 512 machines are tried within 11 s and 4,096 within 32 s. A replacement
 is overdue only after as long as the backup had waited before it, so disks that pass the probe and are slow with the copy cost a logarithmic number of copies.
 
-Two limits remain. Without a confirmed holder, a candidate whose probe takes 100 ms gets the copy only after 6.4 s. And holders that are all slow, but each complete
-a write every 2 s, are awaited, since they look like a saturated device.
+Without a confirmed holder, a candidate whose probe takes 100 ms gets the copy only after 6.4 s.
+
+## Holders that are slow together
+
+Under D, holders that each completed a write every 2 s [were awaited](bugs/ST1051-two-slow-holders-are-never-replaced.md), since they looked like a saturated device. Now, after a wait of 2 s, a holder's longest time without a write counts from 200 ms on.
+An idle machine on the same device waits for one request of each writer, which is at least a 16th of that time. So a candidate must have taken at most a 64th.
+
+The same experiment, with one run for each cell. The written bytes differ by at most 0.3 MB a step.
+
+| Ranks, request, bytes of a step | D | Now |
+|---|---|---|
+| 32, 64 KiB, 23 MB | 4.08 | 4.06 |
+| 8, 1 MiB, 23 MB | 3.95 | 3.99 |
+| 8, 64 KiB, 23 MB | 3.99 | 4.04 |
+| 8, 64 KiB, 93 MB | 17.08 | 16.17 |
+| 2, 64 KiB, 93 MB | 15.81 | 16.55 |
+
+Holders are still awaited if they all complete a write every 200 ms, which is 5 MiB/s, or if no candidate is 64 times as fast.

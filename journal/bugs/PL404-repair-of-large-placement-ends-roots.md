@@ -18,27 +18,22 @@ A repair unpacks one layer at a time, and keeps its targets in 4 bytes an expert
 
 The first attempt repaired 128 layers in each change. That was worse: every change rebuilds the whole placement on every node, so five of the eight took 59 s on a loaded host, and the root still ran out of 900 MiB.
 
+Applying a placement is no optional task, so it is admitted before the log has it. The node that has the request asks every member to reserve 20 times the size of its rows, and only then sends it to the root.
+After a refusal the root gets only that error, and records it, since another node may have forwarded an earlier attempt. Each node keeps 6 times the size reserved for snapshots, and the rebalancer's search is admitted too.
+[Measurements](../memory-bounds.md#placements).
+
+## Failed attempt
+
+`experiments/placement_memory_check.patch` had the root ask the members. The root then already held the request several times, and the search that had produced it. With 80 MiB to spare it rejected a repair once, and then exited.
+
 ## What remains
 
-Applying a placement is no optional task. A node that cannot hold two placements and a snapshot, which is several hundred MiB at this size, still exits. The root also plans the change on its event loop, for seconds at this size.
-
-An admission was built, and not kept: `experiments/placement_memory_check.patch`. Before it records a large placement, the root asks each member for its free memory, and rejects the change unless that is twice the placement's size, and four times on the root.
-Those factors come from changes of a placement of 80 MiB, in which members grew by about 100 MiB and the root by up to 245. These are repairs of 8,192 experts in 256 layers on real processes, mostly one run each, by the MiB to spare:
-
-| Limit | Without the check | With it |
-|---|---|---|
-| A member has 15 | Repaired | Rejected |
-| The root has 100 | Repaired | Rejected in two of three runs |
-| The root has 80 | The root exits | Rejected once, and then the root exits |
-
-So it withheld repairs that fit, and the root still exited, before its check. That exit was not traced. The runs preceded the fix of [JB842](JB842-free-heap-admits-step-that-kills-node.md), so the measurements included all free heap.
-A complete fix must also admit the rebalancer's computation and the request's copies, and cover machines that apply the placement when they rejoin.
+A machine that joins with too little memory for the log's placement exits while it catches up. The root plans a change on its event loop, for seconds at the largest size.
 
 ## Cost
 
-None at ordinary sizes.
+None below 98,304 slots in all rows. Above, a change takes one more round trip, and is refused unless every member could be its root. A member alone would need about half of that.
 
 ## Test
 
-`PackedHostsTest`, and `RepairIsRepeatedAfterALackOfMemoryOrThreads` in `rebalancer_test.cc`.
-`test_node_survives_a_placement_that_does_not_fit_its_memory` in `tests/network/test_node_memory.py` is an expected failure.
+`PackedHostsTest`, `RepairIsRepeatedAfterALackOfMemoryOrThreads` in `rebalancer_test.cc`, and `test_node_survives_a_placement_that_does_not_fit_its_memory` in `tests/network/test_node_memory.py`, for the root, the requester and a member.

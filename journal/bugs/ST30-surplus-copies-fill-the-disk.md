@@ -18,13 +18,15 @@ A tracker has a copy dropped if the others cover as many racks, hosts, machines 
 machines. Each remaining holder first reads its copy from the disk, checks it and syncs it. The requests end with their epoch, and a result has one
 removal at a time, so two removals cannot count on each other's copies.
 
+A step that finds no space has the members reclaim some. Each answers only once its tracker has tried its removals, and that counts as freed space, so the step tries again.
+
 A copy can now move within an epoch, so one round of all members no longer proves that none exists. A fetch asks the tracker once more at its end.
 
 ## Cost
 
-A machine's return makes the holders read each repaired result once. If it leaves again, the repair is repeated. Until the removals have ended, a step
-on a nearly full disk can still fail. `RepairRequest` has a further field.
+A machine's return makes the holders read each repaired result once. If it leaves again, the repair is repeated. A step
+on a nearly full disk waits for the removals. `RepairRequest` has a further field.
 
 ## Test
 
-`SurplusTest`.
+`SurplusTest`, with `BackupWaitsForTheSpaceOfSurplusCopies`.

@@ -22,4 +22,4 @@ An operator who accepts fewer racks can drain that host.
 
 ## Test
 
-`BackupTest.StepFailsIfTheOnlyOtherRackIsFull`.
+`BackupTest.StepFailsIfTheOnlyOtherRackIsFull`. `StepFailsOnlyIfTheDisksWithSpaceSpanTooFewHosts` fills each subset of the disks, and shows that no other step fails.

@@ -21,6 +21,8 @@ The source probes candidates with one row, and sends the copy only to one that h
 has the rule and its measurements. Each seal also has its own backoff of reports: a shared one, which grew with the oldest seal, let a disk that had stalled
 minutes ago delay a new step by a quarter of that time.
 
+Holders that were all slow, but not stalled, were still awaited until [ST1051](ST1051-two-slow-holders-are-never-replaced.md).
+
 ## Failed attempts
 
 The first fix preferred another host for the replacement, and allowed three of them on distinct hosts. Each cap left a pattern of stalls that timed out.

@@ -27,4 +27,4 @@ It passed once with the pause, after releasing a step on machines 2 and 3, and o
 
 `test_restarted_non_member_on_another_host_serves_a_result_and_its_repair` assumed machine 4 and one of its neighbors, and now uses the same function. It passes; no failure of it was reproduced.
 
-Tests on one host with a similar assumption are unchanged: the other two in `test_non_member_fetch.py`, `test_copy_whose_sync_has_failed_is_durable_once_it_counts`, and in `test_drain_safety.py` at least `test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped` and `test_old_unclaimed_result_is_repaired_from_a_sole_holder_that_is_no_member`.
+Six tests on one host had a similar assumption, and use the same loop, `commit_with_holders`: two in `test_non_member_fetch.py`, one in `test_failed_sync.py` and three in `test_drain_safety.py`. The one with a large result now stores it uncompressed, so that its rows can be found.

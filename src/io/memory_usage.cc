@@ -117,7 +117,7 @@ std::uint64_t MeasureResource(Resource resource, std::string_view label) {
 }
 
 std::uint64_t MeasureResourceLimits() {
-  return std::min(MeasureResource(RLIMIT_AS, "VmSize:"), MeasureResource(RLIMIT_DATA, "VmData:"));
+  return std::min(MeasureAddressSpace(), MeasureResource(RLIMIT_DATA, "VmData:"));
 }
 
 // Returns the free bytes of the main heap that any allocation of any thread can use. Each free
@@ -176,6 +176,8 @@ std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_vie
     return 0;
   }
 }
+
+std::uint64_t MeasureAddressSpace() { return MeasureResource(RLIMIT_AS, "VmSize:"); }
 
 std::uint64_t MeasureMappableMemory() {
   return MeasureOrRepeat([] { return MeasureShare(1, 0); });

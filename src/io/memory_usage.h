@@ -23,5 +23,7 @@ namespace hulmesh {
 [[nodiscard]] std::uint64_t MeasurePhysicalMemory();
 // Like MeasureAvailableMemory, without the limits that apply only to this process.
 [[nodiscard]] std::uint64_t MeasureSharedMemory();
+// Returns the address space that RLIMIT_AS leaves.
+[[nodiscard]] std::uint64_t MeasureAddressSpace();
 
 }  // namespace hulmesh

@@ -21,6 +21,9 @@ namespace {
 constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kControlBytes = 64 << 10;  // A multiple of every page size.
 
+// Each ring is mapped twice in a row, so that no message wraps around.
+std::size_t GetMappingBytes(std::size_t ring_bytes) { return kControlBytes + 4 * ring_bytes; }
+
 // One byte with space for the descriptor of the memory, and optionally that of the sender's task
 // directory. A receiver gets no descriptor for which it has no space.
 struct DescriptorMessage {
@@ -98,8 +101,7 @@ void SharedStream::Unmapper::operator()(std::uint8_t* address) const {
 SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t ring_bytes,
                            std::size_t output_index)
     : socket_(socket), ring_bytes_(ring_bytes) {
-  // Each ring is mapped twice in a row, so that no message wraps around.
-  const std::size_t mapping_bytes = kControlBytes + 4 * ring_bytes;
+  const std::size_t mapping_bytes = GetMappingBytes(ring_bytes);
   void* address =
       mmap(nullptr, mapping_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) ThrowSystemError(errno, "reserve addresses for shared memory");
@@ -143,7 +145,8 @@ SharedStream SharedStream::Offer(int socket, std::size_t ring_bytes) {
   return stream;
 }
 
-std::unique_ptr<SharedStream> SharedStream::Accept(int socket) {
+std::unique_ptr<SharedStream> SharedStream::Accept(
+    int socket, const std::function<void(std::size_t)>& admit_mapping) {
   DescriptorMessage message;
   if (recvmsg(socket, &message.header, MSG_PEEK | MSG_CMSG_CLOEXEC) <= 0) return nullptr;
   const cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
@@ -164,6 +167,7 @@ std::unique_ptr<SharedStream> SharedStream::Accept(int socket) {
                    "shared memory has seals={:#x} and {} bytes; expected F_SEAL_SHRINK and two "
                    "rings of {} to {}",
                    seals, status.st_size, kMinRingBytes, kMaxRingBytes);
+  if (admit_mapping) admit_mapping(GetMappingBytes(ring_bytes));
   return std::make_unique<SharedStream>(SharedStream(socket, memory, ring_bytes, 1));
 }
 

@@ -28,8 +28,10 @@ class SharedStream {
   // Creates the memory, and sends it as the first byte on `socket`. Throws IoError.
   [[nodiscard]] static SharedStream Offer(int socket, std::size_t ring_bytes = kMinRingBytes);
   // Requires that `socket` is readable and has not been read. Returns nullptr, and reads nothing,
-  // unless the peer has called Offer. Throws IoError.
-  [[nodiscard]] static std::unique_ptr<SharedStream> Accept(int socket);
+  // unless the peer has called Offer. Throws IoError, or what `admit_mapping` does, which gets the
+  // size first.
+  [[nodiscard]] static std::unique_ptr<SharedStream> Accept(
+      int socket, const std::function<void(std::size_t)>& admit_mapping = {});
 
   // Has the requirement of Accept, and reads nothing. Returns the directory for HasRunnableThread
   // of a peer in another pid namespace, and else a closed descriptor.

@@ -7,6 +7,9 @@
 #include <random>
 #include <thread>
 
+#include "hulmesh/error.h"
+#include "io/memory_usage.h"
+
 namespace hulmesh {
 namespace {
 
@@ -60,6 +63,32 @@ TEST_F(SharedStreamTest, PassesWholeMessagesOfAnySizeWithoutLosingWakeups) {
     reader->StopWaiting();
     ASSERT_TRUE(reader->Receive(consume));
   }
+}
+
+TEST_F(SharedStreamTest, ReleasesOnlyOutputThatThePeerHasRead) {
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  const auto reader = SharedStream::Accept(sockets_[1].Get());
+  const Bytes message(100'000, 7);
+  ASSERT_EQ(writer.Write(message), message.size());
+  std::ignore = writer.Flush(/*has_more=*/false);
+  writer.ReleaseOutputPages();
+  ByteView ring_bytes;
+  ASSERT_TRUE(reader->Receive([&](ByteView bytes) { return (ring_bytes = bytes).size(); }));
+  EXPECT_EQ(std::ranges::count(ring_bytes, 7), message.size());
+  writer.ReleaseOutputPages();
+  EXPECT_EQ(std::ranges::count(ring_bytes, 0), message.size());
+}
+
+TEST_F(SharedStreamTest, MapsNothingThatIsRefused) {
+  const SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  const auto read_mapped_bytes = [] { return ReadMemoryField("/proc/self/status", "VmSize:"); };
+  const std::uint64_t mapped_bytes = read_mapped_bytes();
+  const auto refuse_mapping = [&](std::size_t byte_count) {
+    EXPECT_GT(byte_count, 4 * SharedStream::kMinRingBytes);
+    EXPECT_LT(read_mapped_bytes(), mapped_bytes + byte_count);
+    throw IoError("no address space");
+  };
+  EXPECT_THROW(std::ignore = SharedStream::Accept(sockets_[1].Get(), refuse_mapping), IoError);
 }
 
 TEST_F(SharedStreamTest, PassesNothingFromAReservationOnBeforeItIsPublished) {

@@ -174,7 +174,7 @@ void ClientServer::AcceptClients(const PollSet& poll_set) {
   for (FileDescriptor descriptor; (descriptor = listener_.Accept(poll_set)).IsOpen();) {
     SetSendBufferSize(descriptor, kSendBufferBytes);
     if (clients_.size() < kMaxConnectionCount) {
-      ClientSocket socket(std::move(descriptor));
+      ClientSocket socket(std::move(descriptor), floor_bytes_);
       FileDescriptor process = WatchPeerProcess(socket);
       const std::lock_guard lock(output_mutex_);
       clients_.emplace(++last_client_id_, Client{std::move(socket), std::move(process)});

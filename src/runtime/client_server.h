@@ -37,6 +37,8 @@ class ClientServer {
 
   explicit ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit = {});
 
+  // A client is disconnected if its rings would leave less memory.
+  void SetMemoryFloor(std::uint64_t byte_count) { floor_bytes_ = byte_count; }
   void AddTo(PollSet& poll_set) const;
   // Returns whether the shared memory of a client has input, which is no event of the poll set.
   [[nodiscard]] bool HasInput() const;
@@ -92,6 +94,7 @@ class ClientServer {
   std::map<ConnectionId, Client> clients_;
   ConnectionId last_client_id_ = 0;
   PollingLayout polling_hint_;
+  std::uint64_t floor_bytes_ = 0;
 };
 
 }  // namespace hulmesh

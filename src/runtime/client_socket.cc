@@ -24,9 +24,10 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
   const bool is_first_read = !std::exchange(has_received_, true);
   if (is_first_read) {
     try {
-      std::unique_ptr<SharedStream> shared = SharedStream::Accept(GetDescriptor().Get());
-      if (shared) RequireFreeMemory(kThreadFloorBytes, "mapping the client's rings");
-      shared_ = std::move(shared);
+      // Other threads allocate meanwhile, so the check precedes the mapping.
+      shared_ = SharedStream::Accept(GetDescriptor().Get(), [&](std::size_t mapping_bytes) {
+        RequireFreeMemory(floor_bytes_, "mapping the client's rings", mapping_bytes);
+      });
     } catch (const IoError& error) {
       EndWithError(error);
       return 0;

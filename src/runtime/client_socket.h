@@ -18,7 +18,9 @@ class ClientSocket {
  public:
   using Lock = std::unique_lock<AdaptiveMutex>;
 
-  explicit ClientSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {}
+  // It refuses shared memory that would leave less than `floor_bytes` of memory.
+  ClientSocket(FileDescriptor descriptor, std::uint64_t floor_bytes)
+      : socket_(std::move(descriptor)), floor_bytes_(floor_bytes) {}
 
   [[nodiscard]] const FileDescriptor& GetDescriptor() const { return socket_.GetDescriptor(); }
   // True after Receive has passed on all input of a closed connection.
@@ -69,6 +71,7 @@ class ClientSocket {
   void UpdateWakeup(ByteView messages);
 
   BufferedSocket socket_;
+  std::uint64_t floor_bytes_;
   bool has_received_ = false;
   bool is_blocked_ = false;  // The latest Flush has left output behind.
   bool has_ended_ = false;

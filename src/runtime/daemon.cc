@@ -118,6 +118,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         polling_(layouts_.front().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
     node_.GetMemoryAdmission().SetReleaseCallback([this] { clients_.ReleaseOutputPages(); });
+    const std::uint64_t margin_bytes = thread_plan_.thread_count * kDataThreadMarginBytes;
+    node_.GetMemoryAdmission().AddMarginBytes(margin_bytes);
+    clients_.SetMemoryFloor(kThreadFloorBytes + margin_bytes);
     disk_.SetMemoryCheck(std::bind_front(&BufferLimit::HasSpace, &write_limit_));
     // The network stack competes with threads that would fill all CPUs.
     if (deployment_.host_ips.size() > 1 && layouts_.front().home_cpu != PollingLayout::kAnyCpu)

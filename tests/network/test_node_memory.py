@@ -339,6 +339,23 @@ def test_open_calls_of_many_jobs_kill_no_node():
         process_ids = list_node_processes(cluster)
         limit_memory(cluster, 48)
         for step in [client.submit(batches) for _ in range(128) for client in clients]:
-            with contextlib.suppress(hulmesh.StepFailed):
+            try:
                 assert_results_equal(step.result(), batches)
+            except hulmesh.StepFailed as error:
+                assert error.reason == hulmesh.FailureReason.NO_CAPACITY, error
         assert all(map(is_running, process_ids))
+        with cluster.connect(timeout=300) as client:
+            assert_results_equal(client.exchange(batches), batches)
+
+
+def test_relay_survives_the_bytes_of_an_emulated_latency():
+    flags = {"experts": 5, "top_k": 1, "hidden": 7168, "expert_mode": "client", "fsync": False}
+    flags |= {"topology": "mesh:5x1x1", "data_threads": 1, "compression": "off"}
+    flags |= {"link_rate": "unlimited", "link_latency": "100ms"}
+    with start_small_cluster(None, **flags) as cluster, cluster.connect(timeout=300) as client:
+        x, topk_idx, weights = make_batch(client.settings, 4000)
+        limit_process_memory(list_node_processes(cluster)[2], 24)
+        handle = client.dispatch({0: (x, np.full_like(topk_idx, 4), np.ones_like(weights))})
+        result = client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)
+        assert result.lost_ranks == []
+        np.testing.assert_array_equal(result[0].output, x)

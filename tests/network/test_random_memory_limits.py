@@ -76,6 +76,6 @@ def test_no_process_exits(seed):
 
 @pytest.mark.parametrize("seed", [2, 6])
 def test_no_process_exits_at_the_lowest_limits(hulmesh_path, tmp_path, seed):
-    """Seed 2 has a disk's backlog beside the rings of clients, and seed 6 has 512 open calls."""
+    """Seed 2 has durable steps beside the rings of clients, and seed 6 has 512 open calls."""
     findings = run_under_limits(LimitSettings(seed, faults=3), hulmesh_path, tmp_path)
     assert findings.violations == []

@@ -17,7 +17,7 @@ import numpy as np
 import hulmesh
 
 from .cluster import Cluster, Host
-from .control_group import find_parent_group
+from .control_group import ControlGroup, find_parent_group
 from .history import HistoryWriter
 from .limit_jobs import RETAINED_RESULT_COUNT, Findings, JobSettings, LimitJob, TokenTable
 from .limited_processes import (
@@ -117,6 +117,9 @@ class LimitRun:
         return cluster
 
     def _start_nodes(self) -> list[LimitedNode]:
+        is_shared = random.Random(-self._settings.seed).random() < 0.3
+        has_group = is_shared and find_parent_group("memory") is not None
+        group = self._cleanup.enter_context(ControlGroup("memory")) if has_group else None
         nodes = []
         for machine, host in sorted(self._cluster.machine_hosts.items()):
             command = [str(self._program), "node", f"--state-dir={host.state_directory}"]
@@ -124,12 +127,17 @@ class LimitRun:
             limits, log_path = draw_node_limits(self._random), self._directory / f"{machine}.log"
             self._log(f"machine={machine} {limits}")
             nodes.append(
-                LimitedNode(self._cluster, machine, limits, command, log_path, self._cleanup)
+                LimitedNode(self._cluster, machine, limits, command, log_path, group, self._cleanup)
             )
         for node in nodes:
             self._cluster.inject_machine_fault("kill", node.machine)
         with ThreadPoolExecutor(len(nodes)) as executor:
             list(executor.map(LimitedNode.start_process, nodes))
+        if group:
+            floor_bytes = (24 if self._flags["data-threads"] == 1 else 40) * MEBIBYTE
+            limit_bytes = sum(node.get_memory_share(floor_bytes) for node in nodes)
+            self._log(f"all nodes share {limit_bytes} bytes instead")
+            group.set_limit(limit_bytes)
         return nodes
 
     def _create_job(self, index: int) -> LimitJob:
@@ -224,6 +232,18 @@ class LimitRun:
                 connection.connect(str(directory / "machines" / str(node.machine) / "client.sock"))
             time.sleep(seconds)
 
+    def _apply_placement(self, node: LimitedNode, seconds: float) -> None:
+        """Gives each machine up to 750,000 empty slots, and keeps its experts."""
+        with (
+            contextlib.suppress(hulmesh.Error),
+            self._cluster.connect([], timeout=10) as client,
+        ):
+            slots = np.reshape(client.get_placement()[0], (len(self._nodes), -1))
+            slots = -np.sort(-slots)[:, : self._table.expert_count]
+            padding = np.full((len(slots), int(seconds**2 * 333_333)), -1)
+            client.apply_placement([np.hstack([slots, padding]).ravel().tolist()], timeout=10)
+            self.findings.counts["placements"] += 1
+
     def _check_processes(self) -> bool:
         """Returns whether all are running."""
         codes = {f"machine={node.machine}": node.get_exit_code() for node in self._nodes}
@@ -235,7 +255,7 @@ class LimitRun:
     def run_faults(self) -> None:
         has_ended = threading.Event()
         faults = [self._slow_link, self._slow_link, self._pause_node, self._restart_node]
-        faults += [self._pause_worker, self._open_idle_connections]
+        faults += [self._pause_worker, self._open_idle_connections, self._apply_placement]
 
         def run_job(job: LimitJob) -> None:
             while not has_ended.is_set():

@@ -57,12 +57,15 @@ class LimitedNode:
         limits: NodeLimits,
         command: list[str],
         log_path: Path,
+        shared_group: ControlGroup | None,
         cleanup: contextlib.ExitStack,
     ) -> None:
+        """With `shared_group`, the node starts without a memory limit of its own."""
+        self._shared_group = shared_group
         self.machine, self.limits, self.log_path = machine, limits, log_path
         self._cluster, self._command = cluster, command
         self._process: subprocess.Popen[bytes] | None = None
-        has_group = limits.memory_kind == CONTROL_GROUP
+        has_group = limits.memory_kind == CONTROL_GROUP and shared_group is None
         self._memory_group = cleanup.enter_context(ControlGroup("memory")) if has_group else None
         # RLIMIT_NPROC does not apply to root.
         needs_group = not limits.allows_threads and find_parent_group("pids") is not None
@@ -73,6 +76,11 @@ class LimitedNode:
         # A node does not start with less than 24 MiB beyond these.
         idle_bytes = read_status_bytes(process_id, "RssAnon" if has_group else "VmData")
         self._lowest_bytes = idle_bytes + 16 * MEBIBYTE
+
+    def get_memory_share(self, floor_bytes: int) -> int:
+        """Returns its part of a shared limit. Requires a running process."""
+        used_bytes = read_status_bytes(self._process.pid, "RssAnon") if self._process else 0
+        return used_bytes + floor_bytes + self.limits.spare_mebibytes * MEBIBYTE // 4
 
     def get_exit_code(self) -> int | None:
         return self._process.poll() if self._process else None
@@ -105,6 +113,8 @@ class LimitedNode:
             process.wait()
             raise
         self._process = process
+        if not may_join():  # Its command may not have set the limits of the start yet.
+            return
         with contextlib.suppress(ProcessLookupError, FileNotFoundError):  # The run reports an exit.
             self._apply_limits(process.pid)
 
@@ -118,8 +128,8 @@ class LimitedNode:
         words = ["prlimit", f"--nofile={MIN_DESCRIPTOR_COUNT}"]
         if self._memory_group:
             self._memory_group.set_limit(self._lowest_bytes)
-            script = 'echo $$ > "$0" && exec "$@"'
-            words = ["sh", "-c", script, str(self._memory_group.process_list), *words]
+        if group := self._memory_group or self._shared_group:
+            words = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group.process_list), *words]
         else:
             words.append(f"--{self.limits.memory_kind}={self._lowest_bytes}:")
         with self.log_path.open("ab") as log:
@@ -129,7 +139,7 @@ class LimitedNode:
         limit_bytes = self._lowest_bytes + self.limits.spare_mebibytes * MEBIBYTE
         if self._memory_group:
             self._memory_group.set_limit(limit_bytes)
-        else:
+        elif not self._shared_group:
             kind = RESOURCES[self.limits.memory_kind]
             resource.prlimit(process_id, kind, (limit_bytes, resource.getrlimit(kind)[1]))
         if not self.limits.allows_threads:

@@ -137,6 +137,21 @@ TEST_F(FlowControlTest, TwoCallStepFailsIfItsTermsFindTheirMemoryTaken) {
   EXPECT_THAT(machines[0].results[0], SizeIs(0));
 }
 
+TEST_F(FlowControlTest, HostWithoutMemoryTakesTheTokensOfFewCalls) {
+  constexpr CallIndex kCallCount = 600;
+  config.hidden_size = 4;
+  StartWorkers({1});
+  RemoveMemory(1);
+  for (CallIndex index = 0; index < kCallCount; ++index) {
+    Submit submit = MakeBatch(1, kNoExpert);
+    submit.index = index;
+    StartCall(0, submit);
+  }
+  EXPECT_LT(machines[1].requests.size(), kCallCount / 2);
+  for (int count = 0; count < 3; ++count) AnswerAllRequests();
+  for (CallIndex index = 0; index < kCallCount; ++index) ExpectResults(index, 1, 1);
+}
+
 TEST_F(FlowControlTest, TwoCallStepHasNoWindowWithoutDrops) {
   for (const MachineId rank : {2, 4}) ApplyEntry(RanksLost{kJob, MakeRanges(rank)});
   runs_automatically = false;

@@ -33,11 +33,15 @@ void MemoryAdmission::ExpireCredits(Time now) {
   expiry_time_ = now + kCreditLifetime;
   const std::lock_guard lock(mutex_);
   admission_credit_bytes_ = allocation_credit_bytes_ = buffer_credit_bytes_ = 0;
-  peer_credit_bytes_.BeginPeriod();
+  peer_credit_bytes_ = {0, peer_credit_bytes_[0]};
   if (now < peak_expiry_time_) return;
   peak_expiry_time_ = now + kStepPeakPeriod;
-  step_bytes_.BeginPeriod();
-  step_bytes_.AddValue(reserved_bytes_ - fixed_bytes_);
+  tightest_demands_ = {StepDemand{}, tightest_demands_[0]};
+}
+
+std::uint64_t MemoryAdmission::GetStepBytes() {
+  const std::lock_guard lock(mutex_);
+  return reserved_bytes_ - fixed_bytes_;
 }
 
 void MemoryAdmission::SetReleaseCallback(std::function<void()> release) {
@@ -58,11 +62,20 @@ std::optional<Failure> MemoryAdmission::AdmitBesideSteps(std::uint64_t byte_coun
   }
   MemoryReservation reservation(*this);
   const std::lock_guard lock(mutex_);
-  const std::uint64_t total_bytes = fixed_bytes_ + step_bytes_.GetValue() + byte_count;
+  const auto add_margin = [&](std::uint64_t reserved_bytes) {
+    return reserved_bytes + byte_count + ComputeMargin(reserved_bytes + byte_count);
+  };
+  for (const StepDemand& demand : tightest_demands_) {
+    const std::uint64_t required_bytes =
+        add_margin(fixed_bytes_ + demand.reserved_bytes) + added_margin_bytes_;
+    if (required_bytes <= demand.available_bytes) continue;
+    return reservation.RecordShortage(
+        MemoryShortage{machine_, required_bytes, demand.available_bytes},
+        fmt::format("{} and its recent steps", purpose));
+  }
   std::uint64_t credit_bytes = 0;
-  return reservation.RecordShortage(CheckBytes(byte_count, total_bytes + ComputeMargin(total_bytes),
-                                               /*peer_bytes=*/0, credit_bytes),
-                                    purpose);
+  return reservation.RecordShortage(
+      CheckBytes(byte_count, add_margin(reserved_bytes_), /*peer_bytes=*/0, credit_bytes), purpose);
 }
 
 std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
@@ -75,7 +88,8 @@ std::uint64_t MemoryAdmission::ComputeBufferLimit(std::uint64_t used_bytes) {
   if (used_bytes < buffer_credit_bytes_) return buffer_credit_bytes_;
   const std::uint64_t available_bytes = get_available_bytes_();
   const std::uint64_t spare_bytes =
-      available_bytes - std::min(available_bytes, reserved_bytes_ + buffer_margin_bytes_);
+      available_bytes -
+      std::min(available_bytes, reserved_bytes_ + buffer_margin_bytes_ + added_margin_bytes_);
   buffer_credit_bytes_ = std::min(kMaxCreditBytes, ComputeCredit(spare_bytes));
   // A large buffer doubles, which keeps the measurements few.
   const std::uint64_t growth_bytes =
@@ -91,6 +105,7 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
     credit_bytes -= byte_count;
     return std::nullopt;
   }
+  required_bytes += added_margin_bytes_;
   std::uint64_t available_bytes = get_available_bytes_();
   const bool has_peer_space = required_bytes + peer_bytes > available_bytes && get_shared_bytes_ &&
                               required_bytes + peer_bytes <= get_shared_bytes_();
@@ -108,7 +123,8 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
     return MemoryShortage{machine_, required_bytes, available_bytes};
   }
   credit_bytes = std::min(kMaxCreditBytes, ComputeCredit(available_bytes - required_bytes));
-  peer_credit_bytes_.AddValue((node_count_ - 1) * credit_bytes);
+  peer_credit_bytes_[0] = std::max(peer_credit_bytes_[0], (node_count_ - 1) * credit_bytes);
+  measured_bytes_ = available_bytes;
   return std::nullopt;
 }
 
@@ -118,6 +134,7 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
   const std::uint64_t margin_bytes = ComputeMargin(total_bytes);
   margin_bytes_ = margin_bytes / 2;
+  const bool is_measured = byte_count > admission_.admission_credit_bytes_;
   std::optional<Failure> failure =
       RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes, /*peer_bytes=*/0,
                                            admission_.admission_credit_bytes_),
@@ -133,7 +150,10 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
   byte_count_ += byte_count;
   has_admission_ = true;
   admission_.reserved_bytes_ = total_bytes;
-  admission_.step_bytes_.AddValue(total_bytes - admission_.fixed_bytes_);
+  const MemoryAdmission::StepDemand demand{total_bytes - admission_.fixed_bytes_,
+                                           admission_.measured_bytes_};
+  MemoryAdmission::StepDemand& tightest = admission_.tightest_demands_[0];
+  if (is_measured && demand.GetSpareBytes() < tightest.GetSpareBytes()) tightest = demand;
   return std::nullopt;
 }
 
@@ -144,7 +164,7 @@ std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
   const std::lock_guard lock(admission_.mutex_);
   return RecordShortage(
       admission_.CheckBytes(byte_count, byte_count + margin_bytes_,
-                            has_admission_ ? admission_.peer_credit_bytes_.GetValue() : 0,
+                            has_admission_ ? std::ranges::max(admission_.peer_credit_bytes_) : 0,
                             admission_.allocation_credit_bytes_),
       purpose);
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <string_view>
-#include <utility>
 
 #include "protocol/outcome.h"
 #include "topology/cluster_config.h"
@@ -50,11 +49,16 @@ class MemoryAdmission {
 
   // Ends the credits once in each kCreditLifetime. Only one thread may call it.
   void ExpireCredits(Time now);
-  // Fails unless `byte_count` fit beside the steps of the last 30 to 60 s, which have precedence,
-  // and the memory that the nodes of the host share has `host_node_bytes` for each of them.
+  // Fails unless `byte_count` fit now and would have beside the steps of the last 30 to 60 s, which
+  // have precedence, and the memory that the nodes of the host share has `host_node_bytes` for each
+  // of them.
   [[nodiscard]] std::optional<Failure> AdmitBesideSteps(std::uint64_t byte_count,
                                                         std::uint64_t host_node_bytes,
                                                         std::string_view purpose);
+  // Returns the bytes that steps have reserved.
+  [[nodiscard]] std::uint64_t GetStepBytes();
+  // Raises every margin, for the pools of further threads.
+  void AddMarginBytes(std::uint64_t byte_count) { added_margin_bytes_ += byte_count; }
   // `release` runs before a refusal, on any thread, and must not call this object.
   void SetReleaseCallback(std::function<void()> release);
   // These two are for a BufferLimit. The second returns the size up to which a buffer that now has
@@ -65,14 +69,12 @@ class MemoryAdmission {
  private:
   friend class MemoryReservation;
 
-  // The largest value of this period and the previous one.
-  struct RecentMaximum {
-    void AddValue(std::uint64_t value) { current = std::max(current, value); }
-    void BeginPeriod() { previous = std::exchange(current, 0); }
-    [[nodiscard]] std::uint64_t GetValue() const { return std::max(previous, current); }
+  // What the steps had reserved after an admission, and what was available for that.
+  struct StepDemand {
+    [[nodiscard]] std::uint64_t GetSpareBytes() const { return available_bytes - reserved_bytes; }
 
-    std::uint64_t previous = 0;
-    std::uint64_t current = 0;
+    std::uint64_t reserved_bytes = 0;
+    std::uint64_t available_bytes = UINT64_MAX;
   };
 
   // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`. Memory
@@ -90,6 +92,7 @@ class MemoryAdmission {
   const int node_count_;
   const std::size_t min_buffer_bytes_;
   const std::uint64_t buffer_margin_bytes_;
+  std::uint64_t added_margin_bytes_ = 0;  // Constant once another thread exists.
   Time expiry_time_{};
   Time peak_expiry_time_{};
   std::mutex mutex_;                  // Guards the following, and the fields of all reservations.
@@ -98,8 +101,10 @@ class MemoryAdmission {
   std::uint64_t allocation_credit_bytes_ = 0;
   std::uint64_t buffer_credit_bytes_ = 0;  // Smaller buffers need no measurement.
   std::uint64_t fixed_bytes_ = 0;          // Those of `reserved_bytes_` that no step has.
-  RecentMaximum step_bytes_;               // The others.
-  RecentMaximum peer_credit_bytes_;        // That the other nodes may still have.
+  std::uint64_t measured_bytes_ = 0;       // Available at the latest CheckBytes that has measured.
+  // These two have an element for this period, and one for the previous.
+  std::array<StepDemand, 2> tightest_demands_{};
+  std::array<std::uint64_t, 2> peer_credit_bytes_{};  // The most that the other nodes have had.
   std::function<void()> release_;
 };
 

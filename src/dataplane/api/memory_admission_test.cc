@@ -40,5 +40,15 @@ TEST(MemoryAdmissionTest, RecentStepsHavePrecedenceOverAPlacement) {
   EXPECT_TRUE(fits_placement());
 }
 
+TEST(MemoryAdmissionTest, RunningStepCountsOnceAgainstAPlacement) {
+  std::uint64_t available_bytes = 120 << 20;
+  MemoryAdmission memory([&] { return available_bytes; }, 0);
+  MemoryReservation step(memory);
+  ASSERT_FALSE(step.AdmitBytes(50 << 20, "a batch"));
+  ASSERT_FALSE(step.UseBytes(50 << 20, "its rows"));
+  available_bytes -= 50 << 20;
+  EXPECT_FALSE(memory.AdmitBesideSteps(5 << 20, 0, "a placement"));
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -84,6 +84,13 @@ void Relay::EndEpoch(std::size_t& total_open_token_count) {
   total_open_token_count += count;
 }
 
+bool Relay::IsIdle() const {
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (transport_.GetQueue(port).HasStream(stream_)) return false;
+  }
+  return GetTag().is_two_call == 0 && !AwaitsAnswer();
+}
+
 void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
                        std::uint8_t progress, ByteView route, ByteView row) {
   thread_local Bytes buffer;
@@ -137,7 +144,7 @@ const Relay::Entry* Relay::FindEntry(const ReceivedRecord& record) const {
 bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
   if (record.GetType() == RecordType::kDispatch) {
     auto header = ReadHeader<DispatchHeader>(record.head);
-    if (record.payload.bytes.empty()) return false;
+    if (record.payload.bytes.empty() || drops_rows_) return false;
     const ByteView route = record.head.subspan(sizeof(header));
     const std::optional<Port> child_port = FindTransitPort(route);
     const ReturnHandle handle(header.handle);
@@ -227,7 +234,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   const bool is_two_call = GetTag().is_two_call != 0;
   // A detour drops only the row. A host computes no terms that its queue would not take.
   const bool has_space =
-      !row.bytes.empty() && HasEntrySpace(handle) &&
+      !row.bytes.empty() && (!drops_rows_ || parent_port == kLocalPort) && HasEntrySpace(handle) &&
       std::ranges::all_of(children,
                           [&](const auto& child) { return HasQueueSpace(child.first); }) &&
       (local_slots.empty() || is_two_call || HasQueueSpace(parent_port));

@@ -104,6 +104,11 @@ class Relay {
   [[nodiscard]] StepStream& GetStream() const { return stream_; }
   [[nodiscard]] const StepTag& GetTag() const { return stream_.tag; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return open_token_count_; }
+  [[nodiscard]] bool AwaitsAnswer() const { return open_token_count_ + transit_token_count_ > 0; }
+  // True if no answer is awaited and no record is queued, so that a new relay can take its place.
+  [[nodiscard]] bool IsIdle() const;
+  // While it is set, each row that arrives is dropped.
+  void SetDropsRows(bool drops_rows) { drops_rows_ = drops_rows; }
   // Set once a two-call step does not fit this machine, or one below it in a tree. It follows each
   // later Delivery to its source.
   [[nodiscard]] const std::optional<MemoryShortage>& GetShortage() const { return shortage_; }
@@ -195,6 +200,7 @@ class Relay {
   std::uint32_t admitted_entry_count_ = kInitialEntryCount;
   std::size_t entry_bytes_ = 0;  // In `buffers_`.
   std::optional<MemoryShortage> shortage_;
+  bool drops_rows_ = false;
 };
 
 }  // namespace hulmesh

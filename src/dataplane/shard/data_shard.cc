@@ -1,6 +1,13 @@
 #include "dataplane/shard/data_shard.h"
 
 namespace hulmesh {
+namespace {
+
+// A step with a relay, its stream and a bucket in a link queue. Measurements:
+// journal/memory-bounds.md.
+constexpr std::size_t kStepBytes = 1 << 10;
+
+}  // namespace
 
 DataShard::DataShard(ShardContext context) : context_(std::move(context)) {
   context_.transport.SetStepRecordHandler(this);
@@ -203,7 +210,21 @@ bool DataShard::HasRowSpace(std::size_t byte_count) {
          row_limit_.HasSpace(context_.transport.GetRowByteCount());
 }
 
+bool DataShard::HasStepSpace() {
+  const std::size_t count_bytes = context_.config.expert_count * sizeof(std::uint32_t);
+  return step_limit_.HasSpace(steps_.size() * (kStepBytes + count_bytes));
+}
+
+// Waiting for an eighth more steps keeps the time of the searches linear.
+void DataShard::CloseIdleSteps() {
+  kept_step_count_ = std::min(kept_step_count_, steps_.size());
+  if (steps_.size() <= kept_step_count_ + kept_step_count_ / 8 || HasStepSpace()) return;
+  std::erase_if(steps_, [](const auto& entry) { return entry.second->IsIdle(); });
+  kept_step_count_ = steps_.size();
+}
+
 void DataShard::Poll() {
+  CloseIdleSteps();
   expert_host_.Poll();
   active_sources_.Poll();
 }
@@ -224,7 +245,15 @@ StepStream* DataShard::FindOrOpenStream(const StepTag& tag) {
   CloseEarlierCalls(tag);
   Step* step = FindOrOpenStep(tag.GetCall());
   if (step == nullptr || tag.epoch < step->GetOldestEpoch()) return nullptr;
-  return &step->OpenRelay(tag).GetStream();
+  Relay& relay = step->OpenRelay(tag);
+  // Without memory, only a job's first unfinished call passes, and the others become idle.
+  const auto awaits_earlier_call = [&] {
+    return std::any_of(steps_.lower_bound({tag.job, 0}), steps_.find(tag.GetCall()),
+                       [](const auto& entry) { return entry.second->HasOpenTokens(); });
+  };
+  relay.SetDropsRows(tag.is_two_call == 0 && step->FindSource() == nullptr && !HasStepSpace() &&
+                     awaits_earlier_call());
+  return &relay.GetStream();
 }
 
 void DataShard::HandleStepRecords(StepStream& stream, Port port,

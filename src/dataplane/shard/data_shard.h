@@ -75,11 +75,15 @@ class DataShard final : private StepRecordHandler {
   void CloseEarlierCalls(const CallId& first_open_call);
   void CloseEarlierCalls(const StepTag& tag);
   void CloseAbandonedRelays();
+  [[nodiscard]] bool HasStepSpace();
+  void CloseIdleSteps();
   [[nodiscard]] shard_event::ShardStatus MakeStatus();
 
   ShardContext context_;
   ExpertHost expert_host_{context_};
   BufferLimit row_limit_{context_.memory, context_.now, context_.sharing_count};
+  BufferLimit step_limit_{context_.memory, context_.now, context_.sharing_count};
+  std::size_t kept_step_count_ = 0;  // The fewest since the latest CloseIdleSteps.
   TwoCallSteps two_call_steps_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
   SourceSet active_sources_{context_};

@@ -113,6 +113,19 @@ bool Step::HasOpenWorkerRequests() const {
       relays_, [&](const Relay& relay) { return expert_host_.HasOpenRequests(relay); });
 }
 
+bool Step::HasOpenTokens() const {
+  return std::ranges::any_of(relays_, [&](const Relay& relay) {
+    const StepTag& tag = relay.GetTag();
+    return tag.is_two_call == 0 && tag.epoch == context_.transport.GetEpoch() &&
+           relay.AwaitsAnswer();
+  });
+}
+
+bool Step::IsIdle() const {
+  return !source_ && !two_call_host_ && !has_passed_barrier_ && oldest_epoch_ == 0 &&
+         std::ranges::all_of(relays_, &Relay::IsIdle);
+}
+
 StepTelemetry Step::GetTelemetry() const {
   StepTelemetry telemetry;
   for (const Relay& relay : relays_) AddLinkLoads(relay, telemetry.links);

@@ -43,6 +43,10 @@ class Step final : private RelayListener {
   [[nodiscard]] CallWait DescribeWait() const;
   [[nodiscard]] StepTelemetry GetTelemetry() const;
   [[nodiscard]] bool HasOpenWorkerRequests() const;
+  // Counts only the one-call tokens of this epoch, whose answers need no later call.
+  [[nodiscard]] bool HasOpenTokens() const;
+  // True if destroying it loses nothing but telemetry and retained replies.
+  [[nodiscard]] bool IsIdle() const;
   // Returns nullptr if the shard has no tokens of this rank.
   [[nodiscard]] Source* FindSource() const { return source_.get(); }
   // Returns the epoch below which OpenRelay must not be called.

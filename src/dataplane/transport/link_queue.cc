@@ -114,6 +114,15 @@ void LinkQueue::Clear() {
   while (!IsEmpty()) RemoveBucket(order_.size() - 1);
 }
 
+bool LinkQueue::HasStream(const StepStream& stream) const {
+  const JobId job = stream.tag.job;
+  const CallIndex call_index = stream.tag.index;
+  const std::size_t first = FindBucket({TrafficClass::kStep, job, true, call_index});
+  const std::size_t end = FindBucket({TrafficClass::kStep, job, true, call_index + 1});
+  return std::ranges::count(std::span(order_).subspan(first, end - first), &stream,
+                            &Bucket::stream) > 0;
+}
+
 void LinkQueue::RemoveStream(const StepStream& stream) {
   const JobId job = stream.tag.job;
   const CallIndex call_index = stream.tag.index;

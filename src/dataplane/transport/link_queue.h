@@ -102,6 +102,8 @@ class LinkQueue {
     return channel_byte_counts_[static_cast<std::size_t>(channel)];
   }
 
+  [[nodiscard]] bool HasStream(const StepStream& stream) const;
+
   void Clear();
   void RemoveStream(const StepStream& stream);
   // Removes all records without `outlives_epoch`, but with `keeps_streams` none that has a stream.

@@ -12,6 +12,8 @@ constexpr CopyNumber kStateOwner = 0;
 constexpr std::size_t kKeptReceiptRangeCount = 1024;
 constexpr std::size_t kMaxReceiptRangeCount = 32768;
 constexpr std::size_t kCompactionBatchBytes = 1 << 20;
+// A read also holds the other copies' records between its rows, up to this multiple of its budget.
+constexpr std::size_t kMaxReadAmplification = 4;
 constexpr std::size_t kSealRecordBytes = 80;
 // The first failure may be that of a larger file than the copy needs.
 constexpr int kMaxAllocationFailureCount = 2;
@@ -262,7 +264,10 @@ void CopyStore::StartRead(CopyNumber number, std::size_t first_index, std::size_
   std::span<const RecordLocation> locations = copies_.at(number).rows;
   locations = locations.subspan(std::min(first_index, locations.size()));
   std::size_t count = 0;
-  for (std::size_t size = 0; count < locations.size() && size < budget_bytes; ++count) {
+  for (std::size_t size = 0, gap_bytes = 0; count < locations.size() && size < budget_bytes;
+       ++count) {
+    if (count > 0) gap_bytes += ResultLog::GetGapBytes(locations[count - 1], locations[count]);
+    if (gap_bytes > (kMaxReadAmplification - 1) * budget_bytes) break;
     size += locations[count].size;
   }
   log_.StartRead(locations.first(count), [this, count, handle_rows = std::move(handle_rows)](
@@ -400,20 +405,32 @@ bool CopyStore::CompactSegment(const ResultLog::SparseSegment& sparse) {
     return location && location->segment == sparse.segment;
   };
   if (is_in_segment(state_location_) && !WriteState(AllocationWait::kNone)) return false;
-  std::vector<RowId> rows;
-  std::vector<RecordLocation> locations;
-  std::size_t size = 0;
+  std::vector<std::pair<CopyNumber, const Copy*>> owners;
+  std::uint64_t first_offset = UINT32_MAX;
   for (const CopyNumber number : sparse.owners) {
     const auto found = copies_.find(number);
     if (found == copies_.end()) continue;
     Copy& copy = found->second;
     if (is_in_segment(copy.seal_location) && !WriteSeal(copy)) return false;
-    for (std::size_t index = 0; index < copy.rows.size() && size < kCompactionBatchBytes; ++index) {
-      if (!is_in_segment(copy.rows[index])) continue;
-      rows.push_back({number, index});
-      size += locations.emplace_back(copy.rows[index]).size;
+    owners.emplace_back(number, &copy);
+    for (const RecordLocation& location : copy.rows) {
+      if (is_in_segment(location))
+        first_offset = std::min<std::uint64_t>(first_offset, location.offset);
     }
   }
+  // The copies' rows are interleaved, so a batch is one range of the file, which is read once.
+  std::vector<RowId> rows;
+  for (const auto& [number, copy] : owners) {
+    for (std::size_t index = 0; index < copy->rows.size(); ++index) {
+      const RecordLocation& location = copy->rows[index];
+      if (is_in_segment(location) && location.offset < first_offset + kCompactionBatchBytes)
+        rows.push_back({number, index});
+    }
+  }
+  const auto get_location = [&](const RowId& row) { return copies_.at(row.copy).rows[row.index]; };
+  std::ranges::sort(rows, {}, [&](const RowId& row) { return get_location(row).offset; });
+  std::vector<RecordLocation> locations(rows.size());
+  std::ranges::transform(rows, locations.begin(), get_location);
   is_moving_rows_ = true;
   log_.StartRead(locations, std::bind_front(&CopyStore::MoveRows, this, std::move(rows)));
   return true;

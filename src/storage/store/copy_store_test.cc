@@ -59,6 +59,24 @@ class CopyStoreTest : public testing::Test {
   std::unique_ptr<CopyStore> store_;
 };
 
+TEST_F(CopyStoreTest, ReadOfInterleavedRowsSpansFewTimesItsBudget) {
+  constexpr std::uint32_t kRowCount = 64;
+  constexpr std::size_t kCopyCount = 32;
+  std::vector<CopyNumber> numbers(kCopyCount);
+  for (CopyNumber& number : numbers) number = store_->BeginCopy(kRowCount).value();
+  const Bytes bytes(kRowBytes);
+  Bytes buffer;
+  for (std::uint32_t index = 0; index < kRowCount; ++index) {
+    const StoredRow row = EncodeStoredRow({index, 0, bytes}, /*compresses=*/false, buffer);
+    for (const CopyNumber number : numbers) ASSERT_TRUE(store_->AppendRow(number, row));
+  }
+  std::size_t row_count = 0;
+  store_->StartRead(numbers[0], 0, kRowCount * kRowBytes,
+                    [&](const auto& rows) { row_count = rows.value().size(); });
+  store_->Poll(now_);
+  EXPECT_THAT(row_count, testing::AllOf(testing::Gt(1), testing::Le(4 * kRowCount / kCopyCount)));
+}
+
 TEST_F(CopyStoreTest, CorruptByteCostsAtMostOneCopyOfItsSegment) {
   for (StepId step = 0; step < 3; ++step) WriteCopy(step, 2);
   Sync();

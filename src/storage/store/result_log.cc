@@ -180,6 +180,13 @@ void ResultLog::ReleaseRecord(const RecordLocation& location) {
   ScheduleMaintenance();
 }
 
+std::size_t ResultLog::GetGapBytes(const RecordLocation& previous, const RecordLocation& next) {
+  const std::uint64_t end_offset = previous.offset + previous.size;
+  const bool may_share_extent = next.segment == previous.segment && next.offset >= end_offset &&
+                                next.offset + next.size - previous.offset <= kMaxReadBytes;
+  return may_share_extent ? next.offset - end_offset : 0;
+}
+
 void ResultLog::StartRead(std::span<const RecordLocation> locations, ReadHandler handle_records) {
   PendingRead read{{}, std::move(handle_records)};
   while (!locations.empty()) {

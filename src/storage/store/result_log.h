@@ -106,6 +106,10 @@ class ResultLog {
   void CompleteSyncs(Time now);
   void StartRequestedSync(Time now);
 
+  // Returns how many bytes between two consecutive records of StartRead it may read as well.
+  [[nodiscard]] static std::size_t GetGapBytes(const RecordLocation& previous,
+                                               const RecordLocation& next);
+
   struct SparseSegment {
     SegmentId segment = 0;
     std::vector<CopyNumber> owners;  // Also those whose records there are released.

@@ -57,6 +57,12 @@ void CheckedRun::CheckShutdown() {
   launcher.StopProcesses();
   AwaitCondition("a client cannot leave", [&] { return !launcher.HasLiveProcess(); });
   AwaitCondition("relays keep tokens after all steps", [&] { return CountOpenTokens() == 0; });
+  for (int machine = 0; machine < cluster.GetConfig().GetMachineCount(); ++machine) {
+    AwaitCondition("a node keeps reserved memory after all steps", [&] {
+      const SimulatedProcess* process = cluster.FindProcess(machine);
+      return process == nullptr || process->GetReservedStepBytes() == 0;
+    });
+  }
   AwaitHealthyCluster();
   AuditResults();
   CheckLostCount();

@@ -143,7 +143,8 @@ RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 
   RandomSetup setup = DrawSetup(scheduler, shape);
   if (seed % 4 == 3) {
     // The batches fit, but each buffer takes only one token, so machines drop many attempts.
-    setup.options.buffer_margin_bytes = setup.options.available_memory_bytes;
+    setup.options.available_memory_bytes = setup.options.buffer_margin_bytes =
+        std::max(MemoryAdmission::kBufferMarginBytes, setup.ComputeStepMemoryBytes());
     setup.options.min_buffer_bytes = 1;
   }
   RandomRunResult result{.setup = setup.Describe()};

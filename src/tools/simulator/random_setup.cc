@@ -204,6 +204,24 @@ std::string RandomSetup::Describe() const {
 
 // A host reserves a term for each slot and a sum, and a source a row and a result. An admission
 // also needs a margin of up to the reserved bytes.
+std::uint64_t RandomSetup::ComputeStepMemoryBytes() const {
+  constexpr std::uint64_t kCallStateBytes = 24 << 10;
+  constexpr std::uint64_t kTokenStateBytes = 512;
+  const auto compute_batch_bytes = [&](int row_count) {
+    return kCallStateBytes +
+           max_token_count * (row_count * config.GetResultRowBytes() + kTokenStateBytes);
+  };
+  std::uint64_t byte_count = 0;
+  for (const ProcessSetup& process : processes) {
+    const CallerOptions& caller = process.caller;
+    byte_count += caller.is_two_call ? process.ranks.size() *
+                                           (caller.overlaps_dispatches ? caller.overlap_count : 1) *
+                                           compute_batch_bytes(config.top_k + 3)
+                                     : caller.max_open_call_count * compute_batch_bytes(2);
+  }
+  return 2 * byte_count;
+}
+
 RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape) {
   const std::vector<std::array<int, 3>> small_shapes = {
       {1, 1, 1}, {2, 1, 1}, {2, 1, 1}, {3, 1, 1}, {3, 1, 1}, {3, 1, 1}, {1, 4, 1},

@@ -62,6 +62,8 @@ struct RandomSetup {
   double caller_fault_probability = 0;  // Per call.
 
   [[nodiscard]] std::string Describe() const;
+  // Returns the most memory that one node must admit for the callers' open calls.
+  [[nodiscard]] std::uint64_t ComputeStepMemoryBytes() const;
 };
 
 // Draws a torus of at most 27 machines unless `shape` is given.

@@ -38,6 +38,7 @@ class SimulatedProcess final : public NodeEnvironment,
   SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk);
 
   [[nodiscard]] const Node& GetNode() const { return node_; }
+  [[nodiscard]] std::uint64_t GetReservedStepBytes() const { return memory_.GetStepBytes(); }
   // These two include the planes.
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
   [[nodiscard]] std::size_t GetOpenTokenCount() const;
@@ -105,6 +106,7 @@ class SimulatedProcess final : public NodeEnvironment,
   Time wake_time_ = kNever;
   Time busy_end_time_{};  // Until then, the process works on the records that it has sent.
   Node node_;
+  MemoryAdmission& memory_ = node_.GetMemoryAdmission();
   std::deque<SimulatedPlane> planes_;
 };
 
