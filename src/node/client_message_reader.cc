@@ -53,8 +53,9 @@ void ClientMessageReader::BeginLongMessage(ConnectionId connection, ByteView& in
   entry.message.view.type = type;
   // The decoded fields take as much as the message.
   entry.message.refusal = entry.memory.AdmitBytes(
-      2 * body_bytes, type == Submit::kType ? "the expert ids and weights of its batch"
-                                            : "a request of its client");
+      2 * body_bytes,
+      type == Submit::kType ? "the expert ids and weights of its batch" : "a request of its client",
+      2 * body_bytes);
   if (!entry.message.refusal) entry.message.storage.reserve(body_bytes);
 }
 

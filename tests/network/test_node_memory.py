@@ -354,7 +354,7 @@ def test_relay_survives_the_bytes_of_an_emulated_latency():
     flags |= {"link_rate": "unlimited", "link_latency": "100ms"}
     with start_small_cluster(None, **flags) as cluster, cluster.connect(timeout=300) as client:
         x, topk_idx, weights = make_batch(client.settings, 4000)
-        limit_process_memory(list_node_processes(cluster)[2], 24)
+        limit_process_memory(list_node_processes(cluster)[2], 36)
         handle = client.dispatch({0: (x, np.full_like(topk_idx, 4), np.ones_like(weights))})
         result = client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)
         assert result.lost_ranks == []

@@ -129,14 +129,16 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
 }
 
 std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
-                                                     std::string_view purpose) {
+                                                     std::string_view purpose,
+                                                     std::uint64_t unchecked_bytes) {
   const std::lock_guard lock(admission_.mutex_);
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
   const std::uint64_t margin_bytes = ComputeMargin(total_bytes);
   margin_bytes_ = margin_bytes / 2;
   const bool is_measured = byte_count > admission_.admission_credit_bytes_;
   std::optional<Failure> failure =
-      RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes, /*peer_bytes=*/0,
+      RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes,
+                                           (admission_.node_count_ - 1) * unchecked_bytes,
                                            admission_.admission_credit_bytes_),
                      purpose);
   if (failure) {

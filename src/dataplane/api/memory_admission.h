@@ -117,8 +117,11 @@ class MemoryReservation {
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { is_fixed_ ? SetBytes(0) : ReturnAllBytes(); }
 
+  // `unchecked_bytes` of them will be allocated without UseBytes. No node sees the reservations of
+  // another, so the memory that the nodes of the host share must have those for each of them.
   [[nodiscard]] std::optional<Failure> AdmitBytes(std::uint64_t byte_count,
-                                                  std::string_view purpose);
+                                                  std::string_view purpose,
+                                                  std::uint64_t unchecked_bytes = 0);
   // Returns bytes that are about to be allocated. Fails if unreserved growth, or the host's other
   // processes, have taken them meanwhile.
   [[nodiscard]] std::optional<Failure> UseBytes(std::uint64_t byte_count, std::string_view purpose);

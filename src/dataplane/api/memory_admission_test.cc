@@ -40,6 +40,16 @@ TEST(MemoryAdmissionTest, RecentStepsHavePrecedenceOverAPlacement) {
   EXPECT_TRUE(fits_placement());
 }
 
+TEST(MemoryAdmissionTest, UncheckedBytesMustFitSharedMemoryForEachNode) {
+  std::uint64_t shared_bytes = 100 << 20;
+  MemoryAdmission memory([] { return 100 << 20; }, 0, /*node_count=*/6,
+                         MemoryAdmission::kMinBufferBytes, [&] { return shared_bytes; });
+  EXPECT_FALSE(MemoryReservation(memory).AdmitBytes(30 << 20, "rows"));
+  EXPECT_TRUE(MemoryReservation(memory).AdmitBytes(30 << 20, "tables", 30 << 20));
+  shared_bytes = 300 << 20;
+  EXPECT_FALSE(MemoryReservation(memory).AdmitBytes(30 << 20, "tables", 30 << 20));
+}
+
 TEST(MemoryAdmissionTest, RunningStepCountsOnceAgainstAPlacement) {
   std::uint64_t available_bytes = 120 << 20;
   MemoryAdmission memory([&] { return available_bytes; }, 0);

@@ -79,11 +79,12 @@ std::optional<Failure> SourceBatch::AllocateRows() {
   // A round copies the expert ids, and a two-call one also their hosts.
   const std::size_t state_bytes =
       kRoutedTokenBytes + top_k_ * (sizeof(ExpertId) + sizeof(MachineId));
+  const std::size_t unchecked_bytes =
+      routed_tokens_.size() * state_bytes + get_table_bytes(shard_count_) + kCallStateBytes;
   // The results wait in memory until they are committed.
   std::optional<Failure> failure =
-      memory_.AdmitBytes(routed_tokens_.size() * (row_bytes_ + result_bytes_ + state_bytes) +
-                             get_table_bytes(shard_count_) + kCallStateBytes,
-                         "its batch and the results");
+      memory_.AdmitBytes(routed_tokens_.size() * (row_bytes_ + result_bytes_) + unchecked_bytes,
+                         "its batch and the results", unchecked_bytes - get_table_bytes(0));
   if (failure) return failure;
   // These are allocated already. The state stays reserved, which also widens the margin.
   memory_.ReturnBytes(get_table_bytes(0));

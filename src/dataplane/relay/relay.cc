@@ -294,7 +294,7 @@ bool Relay::HasEntrySpace(std::uint32_t handle) {
     entry_bytes_ += byte_count;
   } else {
     MemoryReservation memory(buffers_.memory);
-    if (!shortage_ && memory.AdmitBytes(byte_count, "a relay's entries"))
+    if (!shortage_ && memory.AdmitBytes(byte_count, "a relay's entries", byte_count))
       shortage_ = memory.GetShortage();
     if (shortage_) return false;
   }
