@@ -91,7 +91,7 @@ Catching `std::bad_alloc` was rejected unbuilt: a control group kills without on
 |---|---|---|
 | An open call at its source | 20 to 80 KB, and 4 to 6 KB since its queues share their chunks | 24 KiB |
 | An open call at a relay | 18 MiB for 25,600 calls | 1 KiB and the counts of its experts |
-| A stored copy | 0.65 KB, and 12 bytes a row | The same, rounded up |
+| A stored copy | 0.65 KB, and 12 bytes a row | 1 KiB, and the same for each row |
 
 ## Stored rows
 

@@ -22,4 +22,4 @@ At the limit, a wire carries less than its rate.
 
 ## Test
 
-`test_relay_survives_the_bytes_of_an_emulated_latency` in `tests/network/test_node_memory.py`.
+`test_relay_survives_the_bytes_of_an_emulated_latency` in `tests/network/test_node_memory.py`. Without the fix it failed in one of two runs on a loaded host, where the links may be too slow to fill the relay.

@@ -14,7 +14,11 @@ The fix of [PL1091](PL1091-placement-reservation-fails-steps.md) compared the pe
 
 ## Fix
 
-It compares them with the memory that was free at their admission.
+A reservation counts the bytes that it has used, and the comparison subtracts them.
+
+## Failed attempt
+
+We first compared the peak with the memory that was free at its admission. The pools then still held the previous step's rows, so that figure ended just above the step's need, and most requests were still refused.
 
 ## Test
 

@@ -359,3 +359,20 @@ def test_relay_survives_the_bytes_of_an_emulated_latency():
         result = client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)
         assert result.lost_ranks == []
         np.testing.assert_array_equal(result[0].output, x)
+
+
+@pytest.mark.xfail(run=False, reason="JB1095: depends on a race between the node's threads")
+def test_small_step_directly_follows_a_refused_dispatch():
+    flags = {"experts": 4, "top_k": 2, "hidden": 4096, "expert_mode": "client", "fsync": False}
+    flags |= {"data_threads": 2, "link_rate": "1Gbit", "retain_steps": 2}
+    with start_small_cluster("2x2x1", **flags) as cluster, cluster.connect() as client:
+        batch = make_batch(client.settings, 1500)
+        batch[1][:] = 3
+        limit_process_memory(list_node_processes(cluster)[3], 96)
+        for _ in range(20):
+            with pytest.raises(hulmesh.StepFailed, match="bytes of memory"):
+                client.dispatch(dict.fromkeys(client.ranks, batch))
+            with contextlib.suppress(hulmesh.StepFailed):
+                client.synchronize()
+            handle = client.dispatch(dict.fromkeys(client.ranks, tuple(a[:50] for a in batch)))
+            client.combine({rank: tokens.x for rank, tokens in handle.items()}, handle)

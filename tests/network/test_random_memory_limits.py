@@ -74,8 +74,11 @@ def test_no_process_exits(seed):
             client.close()
 
 
-@pytest.mark.parametrize("seed", [2, 6])
-def test_no_process_exits_at_the_lowest_limits(hulmesh_path, tmp_path, seed):
+@pytest.mark.parametrize(
+    ("seed", "fault_count"),
+    [(2, 3), (6, 3), pytest.param(1222, 8, marks=pytest.mark.xfail(run=False, reason="JB1094"))],
+)
+def test_no_process_exits_at_the_lowest_limits(hulmesh_path, tmp_path, seed, fault_count):
     """Seed 2 has durable steps beside the rings of clients, and seed 6 has 512 open calls."""
-    findings = run_under_limits(LimitSettings(seed, faults=3), hulmesh_path, tmp_path)
+    findings = run_under_limits(LimitSettings(seed, faults=fault_count), hulmesh_path, tmp_path)
     assert findings.violations == []

@@ -36,12 +36,12 @@ void MemoryAdmission::ExpireCredits(Time now) {
   peer_credit_bytes_ = {0, peer_credit_bytes_[0]};
   if (now < peak_expiry_time_) return;
   peak_expiry_time_ = now + kStepPeakPeriod;
-  tightest_demands_ = {StepDemand{}, tightest_demands_[0]};
+  step_bytes_ = {reserved_bytes_ - fixed_bytes_ + used_bytes_, step_bytes_[0]};
 }
 
 std::uint64_t MemoryAdmission::GetStepBytes() {
   const std::lock_guard lock(mutex_);
-  return reserved_bytes_ - fixed_bytes_;
+  return reserved_bytes_ - fixed_bytes_ + used_bytes_;
 }
 
 void MemoryAdmission::SetReleaseCallback(std::function<void()> release) {
@@ -62,20 +62,13 @@ std::optional<Failure> MemoryAdmission::AdmitBesideSteps(std::uint64_t byte_coun
   }
   MemoryReservation reservation(*this);
   const std::lock_guard lock(mutex_);
-  const auto add_margin = [&](std::uint64_t reserved_bytes) {
-    return reserved_bytes + byte_count + ComputeMargin(reserved_bytes + byte_count);
-  };
-  for (const StepDemand& demand : tightest_demands_) {
-    const std::uint64_t required_bytes =
-        add_margin(fixed_bytes_ + demand.reserved_bytes) + added_margin_bytes_;
-    if (required_bytes <= demand.available_bytes) continue;
-    return reservation.RecordShortage(
-        MemoryShortage{machine_, required_bytes, demand.available_bytes},
-        fmt::format("{} and its recent steps", purpose));
-  }
+  const std::uint64_t total_bytes = fixed_bytes_ + std::ranges::max(step_bytes_) + byte_count;
   std::uint64_t credit_bytes = 0;
+  // The used bytes are missing from the available ones already.
   return reservation.RecordShortage(
-      CheckBytes(byte_count, add_margin(reserved_bytes_), /*peer_bytes=*/0, credit_bytes), purpose);
+      CheckBytes(byte_count, total_bytes - used_bytes_ + ComputeMargin(total_bytes),
+                 /*peer_bytes=*/0, credit_bytes),
+      fmt::format("{} and its recent steps", purpose));
 }
 
 std::uint64_t MemoryAdmission::ComputeCredit(std::uint64_t spare_bytes) const {
@@ -124,7 +117,6 @@ std::optional<MemoryShortage> MemoryAdmission::CheckBytes(std::uint64_t byte_cou
   }
   credit_bytes = std::min(kMaxCreditBytes, ComputeCredit(available_bytes - required_bytes));
   peer_credit_bytes_[0] = std::max(peer_credit_bytes_[0], (node_count_ - 1) * credit_bytes);
-  measured_bytes_ = available_bytes;
   return std::nullopt;
 }
 
@@ -135,7 +127,6 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
   const std::uint64_t total_bytes = admission_.reserved_bytes_ + byte_count;
   const std::uint64_t margin_bytes = ComputeMargin(total_bytes);
   margin_bytes_ = margin_bytes / 2;
-  const bool is_measured = byte_count > admission_.admission_credit_bytes_;
   std::optional<Failure> failure =
       RecordShortage(admission_.CheckBytes(byte_count, total_bytes + margin_bytes,
                                            (admission_.node_count_ - 1) * unchecked_bytes,
@@ -152,18 +143,20 @@ std::optional<Failure> MemoryReservation::AdmitBytes(std::uint64_t byte_count,
   byte_count_ += byte_count;
   has_admission_ = true;
   admission_.reserved_bytes_ = total_bytes;
-  const MemoryAdmission::StepDemand demand{total_bytes - admission_.fixed_bytes_,
-                                           admission_.measured_bytes_};
-  MemoryAdmission::StepDemand& tightest = admission_.tightest_demands_[0];
-  if (is_measured && demand.GetSpareBytes() < tightest.GetSpareBytes()) tightest = demand;
+  admission_.step_bytes_[0] = std::max(
+      admission_.step_bytes_[0], total_bytes - admission_.fixed_bytes_ + admission_.used_bytes_);
   return std::nullopt;
 }
 
 // The reserved bytes do not count here: a limit on the address space has counted a batch already.
 std::optional<Failure> MemoryReservation::UseBytes(std::uint64_t byte_count,
                                                    std::string_view purpose) {
-  ReturnBytes(byte_count);
   const std::lock_guard lock(admission_.mutex_);
+  const std::uint64_t used_bytes = std::min(byte_count, byte_count_);
+  byte_count_ -= used_bytes;
+  admission_.reserved_bytes_ -= used_bytes;
+  used_bytes_ += used_bytes;
+  admission_.used_bytes_ += used_bytes;
   return RecordShortage(
       admission_.CheckBytes(byte_count, byte_count + margin_bytes_,
                             has_admission_ ? std::ranges::max(admission_.peer_credit_bytes_) : 0,
@@ -188,6 +181,12 @@ void MemoryReservation::SetBytes(std::uint64_t byte_count) {
   const std::uint64_t added_bytes = byte_count - std::exchange(byte_count_, byte_count);  // Wraps.
   admission_.reserved_bytes_ += added_bytes;
   admission_.fixed_bytes_ += added_bytes;
+}
+
+void MemoryReservation::ReturnAllBytes() {
+  const std::lock_guard lock(admission_.mutex_);
+  admission_.reserved_bytes_ -= std::exchange(byte_count_, 0);
+  admission_.used_bytes_ -= std::exchange(used_bytes_, 0);
 }
 
 void MemoryReservation::ReturnBytes(std::uint64_t byte_count) {

@@ -49,13 +49,13 @@ class MemoryAdmission {
 
   // Ends the credits once in each kCreditLifetime. Only one thread may call it.
   void ExpireCredits(Time now);
-  // Fails unless `byte_count` fit now and would have beside the steps of the last 30 to 60 s, which
+  // Fails unless `byte_count` fit beside the steps of the last 30 to 60 s, which
   // have precedence, and the memory that the nodes of the host share has `host_node_bytes` for each
   // of them.
   [[nodiscard]] std::optional<Failure> AdmitBesideSteps(std::uint64_t byte_count,
                                                         std::uint64_t host_node_bytes,
                                                         std::string_view purpose);
-  // Returns the bytes that steps have reserved.
+  // Returns the bytes that steps have reserved or used.
   [[nodiscard]] std::uint64_t GetStepBytes();
   // Raises every margin, for the pools of further threads.
   void AddMarginBytes(std::uint64_t byte_count) { added_margin_bytes_ += byte_count; }
@@ -68,14 +68,6 @@ class MemoryAdmission {
 
  private:
   friend class MemoryReservation;
-
-  // What the steps had reserved after an admission, and what was available for that.
-  struct StepDemand {
-    [[nodiscard]] std::uint64_t GetSpareBytes() const { return available_bytes - reserved_bytes; }
-
-    std::uint64_t reserved_bytes = 0;
-    std::uint64_t available_bytes = UINT64_MAX;
-  };
 
   // Checks that `required_bytes` are available, unless `credit_bytes` cover `byte_count`. Memory
   // that other nodes can use must also have `peer_bytes` left.
@@ -101,9 +93,9 @@ class MemoryAdmission {
   std::uint64_t allocation_credit_bytes_ = 0;
   std::uint64_t buffer_credit_bytes_ = 0;  // Smaller buffers need no measurement.
   std::uint64_t fixed_bytes_ = 0;          // Those of `reserved_bytes_` that no step has.
-  std::uint64_t measured_bytes_ = 0;       // Available at the latest CheckBytes that has measured.
+  std::uint64_t used_bytes_ = 0;  // That admitted steps have allocated, and no longer reserve.
   // These two have an element for this period, and one for the previous.
-  std::array<StepDemand, 2> tightest_demands_{};
+  std::array<std::uint64_t, 2> step_bytes_{};         // The most that steps have reserved and used.
   std::array<std::uint64_t, 2> peer_credit_bytes_{};  // The most that the other nodes have had.
   std::function<void()> release_;
 };
@@ -129,7 +121,7 @@ class MemoryReservation {
   // Such a reservation takes no other call.
   void SetBytes(std::uint64_t byte_count);
   void ReturnBytes(std::uint64_t byte_count);
-  void ReturnAllBytes() { ReturnBytes(UINT64_MAX); }
+  void ReturnAllBytes();
   // Of the latest failure. Only for a reservation that one thread uses.
   [[nodiscard]] const MemoryShortage& GetShortage() const { return shortage_; }
 
@@ -141,6 +133,7 @@ class MemoryReservation {
 
   MemoryAdmission& admission_;
   std::uint64_t byte_count_ = 0;
+  std::uint64_t used_bytes_ = 0;
   // Half of that of its latest admission, so that the admitted growth need not fail.
   std::uint64_t margin_bytes_ = MemoryAdmission::kMinMarginBytes;
   bool has_admission_ = false;
