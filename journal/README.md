@@ -11,6 +11,8 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 - [Ids of launches, models and batches](launch-and-batch-identity.md)
 - [Recording iterations](iteration-records.md)
 - [One state for a worker](worker-state.md)
+- [Machines that a drain has called safe](stoppable-machines.md)
+- [Repairs beside a blocked change](overlapping-repairs.md)
 - [Failures of jobs that store nothing](non-durable-failures.md)
 - [Jobs, and how calls pair](jobs-and-pairing.md)
 - [Resending only the lost attempts](local-repair.md)
@@ -57,6 +59,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring). K5 a
 ## Data plane
 
 - [Where the time of small steps goes at full size](time-small-steps.md)
+- [Why a job's first passes are slower than in 0.5.0](first-passes.md)
 - [The critical path of a decode layer](decode-handoffs.md)
 - [Padding](padding.md)
 - [The send window after drops](send-window.md)

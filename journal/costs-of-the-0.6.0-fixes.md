@@ -1,6 +1,6 @@
 # What the fixes of version 0.6.0 cost
 
-The [latest series](#after-the-work-on-routing-and-speed) has the present figures. In the earlier ones, no step time is higher than that of 0.5.0 (cd30542c) beyond the noise. The noise was about 15% in the second series and often 30% or more in the first, so a smaller cost would not show.
+The [latest series](#after-the-bounds-on-memory) has the present figures. In the earlier ones, no step time is higher than that of 0.5.0 (cd30542c) beyond the noise. The noise was about 15% in the second series and often 30% or more in the first, so a smaller cost would not show.
 The highest load ratio of large steps on 2x2x2 with unlimited links rose in all six pairs, by 1-18%; the cause was not traced. Two [cases outside these series](#slower-cases-outside-these-series) are much slower.
 
 ## Speed
@@ -110,6 +110,24 @@ On 1,000 processes, the first of three steps has a ratio of 1.08 to 1.42, agains
 
 With 16 nodes on one CPU, the [longer threshold of a slow yield](time-small-steps.md#two-causes) shortens small steps by 30%, but beside two or three busy programs it makes them 1.4 to 1.8 times as long. That was measured on a loaded host.
 
+## After the bounds on memory
+
+cd30542c and f5e96b0e ran alternately, three times each, on 32 idle EPYC vCPUs, as `hulmesh bench --optimize 0 --seed 317` on real processes, with every token verified. Cells are the three runs in order, in ms.
+
+| Case | p50: 0.5.0 | Now | Slowest: 0.5.0 | Now |
+|---|---|---|---|---|
+| A pass of 58 layers on 2x2x2, 1 token, 30 passes | 41, 42, 39 | 40, 38, 39 | 109, 69, 55 | 60, 78, 80 |
+| The same on 4x2x2, 4 tokens, 15 passes | 126, 132, 130 | 130, 124, 125 | 183, 152, 168 | **229, 208, 194** |
+| *Non-durable, small* | 23, 23, 23 | 21, 21, 21 | 39, 39, 32 | **55, 38, 69** |
+| A pass of 8 layers, 512 machines, 4 tokens, 6 passes | 563, 579, 583 | 452, 426, 481 | 641, 650, 604 | **708, 663, 740** |
+| `reference`, 6 steps | 910, 905, 920 | **931, 955, 969** | 1046, 1169, 1045 | **1319, 1144, 1229** |
+| *Fast*, 8 steps | 311, 357, 362 | **336, 397, 411** | 391, 450, 431 | 427, 457, 482 |
+| The same with `--expert-mode client`, 5 steps | 519, 508, 495 | 506, 547, 552 | 577, 656, 543 | **709, 760, 785** |
+| *Ring*, 10 steps | 195, 196, 190 | **203, 209, 232** | 264, 278, 261 | 247, 252, 297 |
+
+**Large steps are 5% to 11% slower by the medians, and the slowest step of `reference` is 17% slower.** The nodes take 9% more CPU time in `reference` and in *Fast*. With workers, their peak memory is 1.96-1.99 GB instead of 1.49-1.64.
+A profile of 216 machines on a loaded host showed no single cause; the calls that replace POPCNT are 0.2% of it.
+
 ## Availability, formats and protocols
 
 These are the main costs that the [bug records](bugs) state; they were not measured here. The [changelog](../CHANGELOG.md) has the changes that programs need.
@@ -122,9 +140,15 @@ These are the main costs that the [bug records](bugs) state; they were not measu
 | | A path that dies during congestion is closed after up to 30 s instead of 5 | [NW322](bugs/NW322-congested-link-leaves-an-epoch.md) |
 | | `status` takes 2 s beside a silent host, 3 s beside a paused etcd member and up to 6 s beside hung disks, instead of 1 s | [OP426](bugs/OP426-lost-packet-is-lost-quorum.md), [OP405](bugs/OP405-healthy-with-hung-etcd-disks.md) |
 | | A job that starts before its worker without a `model_id` has attached fails one step | [K5](bugs/K5-workers-without-model-id.md) |
+| | A node keeps 8 MiB free, and 4 MiB for each data thread. A two-call step fails at a relay without memory | [Memory bounds](memory-bounds.md) |
+| | After a recovery with calls in flight, their holders are not safe to stop until the import, `--retain-unclaimed` or `results release --all` | [OP1041](bugs/OP1041-drain-ignores-copies-that-await-import.md) |
+| | A single failing worker is replaced two steps and 1 s later | [Probes](worker-state.md#probes) |
+| | A machine's first slow unlimited link is reported about 0.1 s later | [Slow links](slow-links-without-a-rate.md) |
+| | In training with peers, an evaluation pass reads all local experts: 45-58 ms of CPU time instead of 27-34 for 36 MiB. A training step takes 10% more | [CN63](bugs/CN63-retries-alternate-forever.md) |
 | Formats | The decision log has format 5 instead of 4, which 0.5.0 refuses, so the upgrade cannot be undone. The log has new entries, and its snapshot and the result log's state record have trailing fields | [OP42](bugs/OP42-recovery-hides-lost-results.md), [JB402](bugs/JB402-iteration-commits-twice.md) |
 | | A ticket names its cluster, and those of earlier versions are rejected | [JB502](bugs/JB502-ticket-of-another-cluster-resolves.md) |
-| | Step numbers after a recovery are eight times as large | [OP150](bugs/OP150-second-recovery-reuses-step-numbers.md) |
+| | A manifest of a stored version has a fourth entry, which 0.5.0 cannot read | [CN1165](bugs/CN1165-rolled-back-version-counts-as-latest.md) |
+| | Step numbers after a recovery can be about 10^14, and stay below 2^53 for 29 recoveries or more | [OP150](bugs/OP150-second-recovery-reuses-step-numbers.md) |
 | | The default `model_id` of a parallelized model changes | [CN522](bugs/CN522-model-id-omits-activation.md) |
 | Protocols | The client protocol has version 6 instead of 5, and the link protocol 9 instead of 8, so all nodes and clients upgrade together | |
 | | A source sends a holder about 14 MiB of copies for each round trip: 70 MB/s at 200 ms | [Flow control](backup-flow-control.md) |

@@ -5,59 +5,52 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 
 ## Jobs and clients
 
-- Seen: `check-history campaign --seed 922` fails `non_durable_workers`. Its episode `drained_crash` killed the only machine of a non-durable client, whose two open steps then failed. The checker permits that after a plain crash, but this episode lists the machine only as a rank.
-- A paused and evicted majority that resumes without etcd, after the other side's processes have exited, may trust its old epoch.
-- A node's restart forgets its worker's failing replicas until their next tokens, so `down --if-safe` may rely on them.
-- Seen: with workers of varying speed on a loaded host, the rebalancer made 250 changes in 2,500 steps of steady traffic.
-- `NonDurableCalls::StartCall` uses whichever start the node has, so one call could run under two starts, with two models on different ranks.
-- `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch.
-- A rank that dispatches with another layer or label and dies before its report may leave its tokens in the hosts' `received`, with no `MISMATCH`.
-- An evicted node that does not know it yet can serve a fetch of a released result.
-- Seen: the call of a client without a `model_id` that has ended can start with its successor's model, and fails with `MODEL_MISMATCH`. The simulator's checker knows no cause for that (1 of 4,400 seeds).
-- Seen: `status` shows no problem while a non-durable job's model has no worker at all.
-- A majority whose epoch omits machines on probation may alternate with a side that is larger than that epoch, as in NW800.
-- Seen: `ready` succeeded for 0.3 s on a side that a takeover had replaced.
+- `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch, if the caller omits `synchronize`.
 - Seen: a joiner's `reject_step` and `synchronize` return before its `JOIN` is announced, which costs a timeout or two.
+- Seen once: four steps failed with `MODEL_MISMATCH` after a change of the model without etcd's quorum. A history with 90 such changes did not repeat it.
+- Seen: `simulate --campaign 1200362` reports a needless refusal of a non-durable job whose rank is paused just after `set_model_id`.
+- A client whose allocation fails repeats it for up to 30 s while it holds a connection's mutex, which could stall its heartbeats.
+- Seen: with 14,000 kept outputs near its memory limit, a client's step takes three times the CPU time. The outputs of a lost rank count as reserved while the other ranks' are kept.
+- Seen: 256 durable jobs with full windows completed in one of three runs; the other two were on a host with a load of 400 to 600.
+
+## Placements and workers
+
+- Seen: invalid rows for all experts of a batch mark a worker as failing until its next successful call, and `drain` then refuses.
+- A probe that hangs is unknown to the node until the next token, so `down --if-safe` may rely on its replica. A probe whose own allocation fails counts against its expert.
+- An abandoned `placement_fn` call can outlast a later switch, and free the retiring experts.
+- Seen once: after its node's restart, a worker freed an expert of a handle whose rank was lost.
+- The second pass of `undrain` overwrites an explicit placement that was installed after its first.
+- A `drain` that is reverted for full disks returns its machines to service, also if an overlapping one has just called them safe.
 
 ## Routing and links
 
 - Seen: `bench --workload random` misses 1.2 with the cause `routing` on idle cores, at seeds 97011, 97015 and 97034. No test has them.
 - Seen: after a slow unlimited link recovers, it carries 2 to 3.4 times the mean for up to ten steps. With 8 tokens a rank, a real link at 10% drains after 3 or 4 steps.
 - Seen: two models on all ranks, concurrently in one layer, miss 1.2 in 5 of 28 steps.
-- Only the node's awaited ports are probed, and never those of a data thread's plane.
+- Seen: after the fix of NW1228, the case of NW864 degraded a healthy link in 1 of 22 runs.
+- Seen once: with 10 jobs on 4 overloaded hosts, steps stalled for up to 8.7 s after a root's death.
 
 ## Memory bounds and storage
 
-- Relayed repairs have no memory limit, and neither has the state of routed tokens, which matters at a small hidden size.
-- A holder's waiting reads are one queue, so a repair behind a slow link could delay fetches through the others.
 - Two calls that wait for a slow worker fill the shared window, and stall later calls for other workers.
 - Dropped tokens stay with their host even if a replica has memory. `HasSumSpace` and the request limits ignore `priority="high"`.
-- After a discard, a source resends rows that are still in flight, up to a window for each backlog.
-- Repairs pause during a backlog, so a saturated disk may keep results under-replicated.
-- Seen: if both first holders of a rank are slow, a step waits 8 to 12 s and neither is replaced.
-- Imported outcomes have no pin, so retention may delete them before 16,384 steps.
+- `SendWindow::HandleDrop` takes a dropped attempt's whole age as its interval of growth. After a discard, a source resends rows that are still in flight.
+- A machine that joins with too little memory for the log's placement exits while it catches up. The commit tree's reports are not admitted.
+- A holder without memory counts as a full disk, so a source gives up after eight of them on one file system.
+- Seen: in a busy shared control group, the other nodes take so much that a killed node refuses to restart.
+- Seen: without etcd's quorum, a fetch fails for good once a relay or link on its path has failed, although another path exists.
 
 ## Operator's commands
 
-- Seen: `undrain` of a worker that is marked as failing keeps the replicas that the drain has added.
-- `drain` and `down --if-safe` do not count the sealed copies that wait for an import after `recover`.
-- `drain --machines` with all machines of a host skips the etcd checks of `--host`.
-- Seen: after `recover`, `drain --host` of the dead host is refused for a quorum that it would not affect.
-- `DrainRequest` has no client id, so a retry through another node is a second request. `place --apply` has the partial changes of OP541.
-- `configure --link-rate` does not reach the data threads' `BatchingPolicy`.
-- `down --remove` on a `cp -a` copy follows absolute symbolic links into the live cluster's disks.
-- A start with a clock that is far ahead may exclude an etcd member until its restart.
-- `import placement` ignores `layer_id` and `device_id` of vllm-ascend files. `rack=R#1` and `rack=R#2` are both read as `R`.
-- Seen: `up --min-replicas 2` on a stopped cluster accepts a placement with one replica, and only `status` warns.
+- Seen once: an idle node noticed a shut-down file system only after 15 to 30 s, and `down --if-safe --remove` on the other holder lost results meanwhile.
+- A plain `down` or an `up` on a `cp -a` copy reaches the live cluster through symbolic links. With a failed disk behind a link, `down --remove` fails until the link is deleted.
+- `drain --host` calls a host safe whose etcd member has not rejoined after a recovery.
+- Seen: after `recover`, `drain` of a lost host exits with 1 for unclaimed results although none exists, and `fetch` of an unused step number raises `ResultLost`.
+- Seen: under a low `pids.max`, `up` does not name the limit, and can advise deleting an etcd member's data.
+- Seen: `results release --step 1-5` prints a range error with a number of 309 digits.
 
 ## Connectors
 
-- Seen: `torch._foreach_add_`, `_foreach_copy_` and `_foreach_lerp_` on experts that alias each other's operands differ from PyTorch, without an error.
-- Seen: a process that an update has left out waited for its whole `timeout`, in 3 of 60 updates under node faults.
-- A process that restarts with a higher `update_count`, as after a rollback, counts as the latest, and the next update disconnects the others.
-- The default `model_id` omits values that an experts function reads from `config`, a dictionary or a closure.
-- A program that measures its local norm with a large finite `max_norm` and reduces it is wrong by the square root of the process count.
-- With averaged gradients, a penalty on a process's own experts is divided by the process count too.
-- `Trainer` omits frozen experts even if `update_experts` has changed them without a `version_directory`.
-- FSDP 1 with hybrid sharding and no mesh counts as sharding over all processes.
-- Nested reentrant checkpoints on a GPU may give DeepEP's ranks different labels.
+- The default `model_id` describes a NumPy array among an activation's operands only by its type, and cannot see into TorchScript.
+- A conversion that rounds frozen experts does not count as their change, so `Trainer`'s checkpoint omits the rounded values.
+- Seen: an evaluation in training is refused after a conversion of `model.model`, or of the model in only one process, and after a step on stale gradients of frozen experts.

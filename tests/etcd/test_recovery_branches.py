@@ -230,6 +230,28 @@ def test_dead_host_whose_members_a_recovery_has_removed_can_be_drained(create_ho
     hosts.run_step("b")
 
 
+@pytest.mark.xfail(reason="it races with the holders' commit records", run=False)
+def test_result_of_a_missed_step_is_not_called_lost_before_the_import(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="etcd", b="etcd", c="etcd", d="z=0", e="z=1")
+    run_in_parallel(hosts.start, "abcde")
+    process_ids = [int(path.read_text().split()[0]) for path in tmp_path.glob("*/machines/*/pid")]
+    with hulmesh.connect(tmp_path / "d", [0]) as client:
+        batches = make_batches(client, 3)
+        client.exchange(batches)
+        hosts.run("a", "down")
+        step = client.exchange(batches).step
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        client.close(wait=False)
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    start_recovered_member(hosts, "a")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "de")
+    with hulmesh.connect(tmp_path / "d") as client, pytest.raises(hulmesh.ResultLost) as error:
+        client.fetch(step, 0)
+    assert isinstance(error.value, hulmesh.ResultUnreachable)
+
+
 def test_third_recovery_reuses_no_step_number(create_hosts, tmp_path):
     hosts = create_hosts("--replicas=3")
     hosts.start_all()

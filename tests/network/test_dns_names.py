@@ -191,7 +191,7 @@ def test_host_regains_its_address_beside_an_unrelated_listener(named_hosts):
         named_hosts.run_step("b")
 
 
-@pytest.mark.parametrize(("name", "shares_credentials"), [("c", False), ("c", True), ("b", True)])
+@pytest.mark.parametrize(("name", "shares_credentials"), [("c", True), ("b", True)])
 def test_host_regains_its_address_beside_another_cluster(
     named_hosts, tmp_path, name, shares_credentials
 ):
@@ -224,6 +224,29 @@ def test_host_with_a_full_disk_follows_the_name_of_the_etcd_host(named_hosts):
     assert hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.3"
     path.unlink()
     wait_until(lambda: hosts.read_deployment("b")["host_ips"][2] == f"{hosts.network}.23")
+
+
+def test_etcd_host_regains_its_address_beside_another_cluster(named_hosts, tmp_path):
+    hosts = named_hosts
+    move_host_and_return(hosts, "c")
+    (tmp_path / "other_hosts").write_text(f"other {hosts.network}.20\n")
+    hosts.run("other", "up", *hosts.flags, "--host=other", "--host-file", tmp_path / "other_hosts")
+    try:
+        run_in_parallel(lambda name: hosts.run(name, "up", "--timeout=60"), "abc")
+        hosts.run_step("c")
+    finally:
+        hosts.run("other", "down", "--remove")
+
+
+def test_host_regains_its_address_beside_a_cluster_with_the_same_credentials(named_hosts, tmp_path):
+    hosts = named_hosts
+    move_host_and_return(hosts, "b")
+    (tmp_path / "other_hosts").write_text(f"other {hosts.network}.20\n")
+    flags = ("--host-file", tmp_path / "other_hosts", "--credentials", tmp_path / "keys")
+    hosts.run("other", "up", *hosts.flags, "--host=other", *flags)
+    run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "ac")
+    hosts.run("b", "up", "--timeout=60")
+    hosts.run_step("b")
 
 
 def test_hosts_start_although_the_name_of_a_dead_one_is_gone(create_hosts, hulmesh_path, tmp_path):
