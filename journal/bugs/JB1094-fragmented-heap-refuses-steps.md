@@ -4,7 +4,7 @@ Open.
 
 ## Found by
 
-`check-history limits --seed 1222 --faults 8`, in two of three runs.
+`check-history limits --seed 1222 --faults 8`, in two of three runs. Seed 105 had the same symptom once.
 
 ## Symptom
 

@@ -85,6 +85,10 @@ class LimitRun:
         self._is_builtin = self._flags["expert-mode"] == "builtin"
         self._cluster = self._start_cluster(host_count=self._random.choice([1, 1, 3]))
         self._nodes = self._start_nodes()
+        for host in self._cluster.hosts:
+            nodes = [self._nodes[machine] for machine in host.list_indexes("machines")]
+            if not self._is_builtin and all(node.limits.memory_kind == "as" for node in nodes):
+                nodes[0].allow_client_rings()  # A worker needs one node.
         self._workers = [
             start_limited_worker(
                 host.state_directory,
