@@ -8,7 +8,7 @@ Reproduce one before fixing it, then give it a file in `bugs/` and delete it her
 - `SessionDriver` keys `dispatches_` by index without the job. A stale two-call step that retires late could remove the next job's dispatch, if the caller omits `synchronize`.
 - Seen: a joiner's `reject_step` and `synchronize` return before its `JOIN` is announced, which costs a timeout or two.
 - Seen once: four steps failed with `MODEL_MISMATCH` after a change of the model without etcd's quorum. A history with 90 such changes did not repeat it.
-- Seen: `simulate --campaign 1200362` reports a needless refusal of a non-durable job whose rank is paused just after `set_model_id`.
+- Seen: `simulate --campaign 1200362` reports a needless refusal of a non-durable job whose rank is paused just after `set_model_id`. The checker may be too strict: the host's attachment was recorded only 0.15 ms before the call.
 - A client whose allocation fails repeats it for up to 30 s while it holds a connection's mutex, which could stall its heartbeats.
 - Seen: with 14,000 kept outputs near its memory limit, a client's step takes three times the CPU time. The outputs of a lost rank count as reserved while the other ranks' are kept.
 - Seen: 256 durable jobs with full windows completed in one of three runs; the other two were on a host with a load of 400 to 600.

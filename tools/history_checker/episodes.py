@@ -355,6 +355,7 @@ def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
         fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
         cluster.inject_machine_fault("restart", target, "--wipe")
         recorder.wait_for_non_durable_steps()
+    time.sleep(EVICTION_DELAY_SECONDS)  # So that the episode excuses no failure of the undrain.
     cluster.run_command("undrain", "--machines", target)
 
 
