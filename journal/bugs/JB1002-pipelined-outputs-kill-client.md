@@ -4,6 +4,8 @@
 
 Independent testing of the clients at their limits, on real processes.
 
+A second test found it independently, as JB1023.
+
 ## Symptom
 
 24 steps with 14 MB of outputs each were accepted under a limit of 256 MiB, and the kernel killed the process when the rows arrived.
