@@ -128,6 +128,17 @@ cd30542c and f5e96b0e ran alternately, three times each, on 32 idle EPYC vCPUs, 
 **Large steps are 5% to 11% slower by the medians, and the slowest step of `reference` is 17% slower.** The nodes take 9% more CPU time in `reference` and in *Fast*. With workers, their peak memory is 1.96-1.99 GB instead of 1.49-1.64.
 A profile of 216 machines on a loaded host showed no single cause; the calls that replace POPCNT are 0.2% of it.
 
+A second series, on another host of that kind and without 0.5.0, does not blame the nodes' new bounds on memory. It compared 8b040d1e, just before them, with 4de3780d:
+
+| Case | p50: before | After | Slowest: before | After |
+|---|---|---|---|---|
+| `reference` | 941, 920, 905 | 908, 901, 890 | 1108, 1044, 1037 | 1052, 1214, 1080 |
+| The same without the [filter of usage reports](bugs/NW1003-control-messages-of-many-jobs-starve-slow-link.md) | | 916, 897, 911 | | 1064, 1024, 1035 |
+| *Fast* | 337, 351, 356 | 372, 333, 360 | 384, 440, 407 | 445, 430, 431 |
+| The same with workers | 431, 467, 453 | 444, 435, 452 | 650, 705, 723 | 687, 648, 540 |
+
+Here `reference` and *Fast* have the medians and CPU times that 0.5.0 had in the first series, so that difference may be noise. The higher peak memory with workers was there before the bounds.
+
 ## Availability, formats and protocols
 
 These are the main costs that the [bug records](bugs) state; they were not measured here. The [changelog](../CHANGELOG.md) has the changes that programs need.
